@@ -54,7 +54,7 @@ func TestStatusFollowsTheCatalogThroughARebuild(t *testing.T) {
 		waitForProblems(t, cluster, 2, "catalog_no_majority:0")
 		expectBody(t, host, http.MethodGet, "/api/location?group=1", http.StatusServiceUnavailable)
 		expectBody(t, host, http.MethodPost, "/api/rebuild-catalog?lost=3,4", http.StatusServiceUnavailable)
-		// Host 1 answers the census, and fails before it has reported to the new catalog.
+		// Host 1 answers the inventory, and fails before it has reported to the new catalog.
 		time.AfterFunc(2*termraft.DefaultElectionTimeout, func() { cluster.CrashHost(1) })
 		expectBody(t, host, http.MethodPost, "/api/rebuild-catalog?lost=3,4,5", http.StatusOK)
 		cluster.WaitUntil("the catalog is filling", func() bool {

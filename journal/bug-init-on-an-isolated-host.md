@@ -1,6 +1,6 @@
 # `init` on an emptied host that is cut off begins a second cluster (open)
 
-Known from [census.md](census.md), and reproduced by a model that tested the known limits.
+Known from [inventory.md](inventory.md), and reproduced by a model that tested the known limits.
 
 **Symptom.** The first host of a grown cluster has only itself in `Peers`. It is emptied and cut off, and `init` succeeds. Both sides commit.
 

@@ -72,7 +72,7 @@ type Client struct {
 	expired            []*call     // past their RetryTimeout, and not yet failed
 	retryTimer         *time.Timer // fires when the first of retries is due, and while there are expired calls
 	blockedRoutes      []*route    // those with blocked calls
-	secondCopies       secondCopies
+	hedgedRequests     hedgedRequests
 	monitor            monitor
 	dialCredit         int // in replies
 	isSeekingSuccessor bool
@@ -119,7 +119,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	client := &Client{
 		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
 		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
-		secondCopies: secondCopies{timer: time.NewTimer(0)},
+		hedgedRequests: hedgedRequests{timer: time.NewTimer(0)},
 	}
 	for host, address := range config.Addresses {
 		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}

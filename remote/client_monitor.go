@@ -101,7 +101,7 @@ func (c *Client) stopTimersIfIdle(now time.Time) {
 			return
 		}
 	}
-	c.secondCopies.dropCandidates()
+	c.hedgedRequests.dropCandidates()
 	c.monitor.isRunning = false
 	if c.closeSurplusConnections(now) {
 		c.monitor.ticker.Reset(c.getIdleTimeout())
@@ -120,8 +120,8 @@ func (c *Client) runTimers() {
 			c.runChecks()
 		case <-c.retryTimer.C:
 			c.handleRetryTimer()
-		case <-c.secondCopies.timer.C:
-			c.sendSecondCopies()
+		case <-c.hedgedRequests.timer.C:
+			c.sendHedgedRequests()
 		}
 	}
 }

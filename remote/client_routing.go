@@ -227,6 +227,6 @@ func (c *Client) sendProbe(target *endpoint, group termraft.GroupID, sentAt time
 		now := time.Now()
 		target.isProbing = false
 		target.nextContactAt = now.Add(c.getMonitorInterval())
-		target.recordProbe(reply.Err == nil && now.Sub(sentAt) < c.secondCopies.getOverdueDelay(), now)
+		target.recordProbe(reply.Err == nil && now.Sub(sentAt) < c.hedgedRequests.getHedgeDelay(), now)
 	}}, target, sentAt)
 }

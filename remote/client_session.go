@@ -130,7 +130,7 @@ func (c *Client) dispatchInSession(call *call, current *session, now time.Time) 
 	call.sequenceDelay = now.Sub(call.startedAt)
 	current.nextSequence++
 	c.dispatchCall(call, nil, now)
-	c.scheduleSecondCopy(call, now)
+	c.scheduleHedgedRequest(call, now)
 }
 
 // dispatchWaitingCalls uses the free sequence numbers of route.

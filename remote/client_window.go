@@ -48,7 +48,7 @@ func (c *Client) activateCall(call *call, now time.Time) {
 		return
 	}
 	c.dispatchCall(call, nil, now)
-	c.scheduleSecondCopy(call, now)
+	c.scheduleHedgedRequest(call, now)
 }
 
 // releaseSlot gives the slot of a call that is done to the oldest queued call that may still start.

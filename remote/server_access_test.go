@@ -65,8 +65,8 @@ func issueClientConfig(t *testing.T, authority *certs.Authority, name string, ro
 	return config
 }
 
-// greetServer sends the handshake over rawConn, and returns the connection and the server's refusal, if any.
-func greetServer(t *testing.T, rawConn net.Conn, config *tls.Config) (net.Conn, error) {
+// exchangeHandshake sends the handshake over rawConn, and returns the connection and the server's refusal, if any.
+func exchangeHandshake(t *testing.T, rawConn net.Conn, config *tls.Config) (net.Conn, error) {
 	t.Cleanup(func() { _ = rawConn.Close() })
 	conn, err := wrapTLS(rawConn, config, "localhost:1")
 	require.NoError(t, err, conn.SetDeadline(time.Now().Add(time.Minute)))
@@ -80,7 +80,7 @@ func greetServer(t *testing.T, rawConn net.Conn, config *tls.Config) (net.Conn, 
 func connectToListener(t *testing.T, listener net.Listener, config *tls.Config) (net.Conn, error) {
 	rawConn, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 	require.NoError(t, err)
-	return greetServer(t, rawConn, config)
+	return exchangeHandshake(t, rawConn, config)
 }
 
 // exchangeProposal returns the error of one proposal on conn.
@@ -222,7 +222,7 @@ func checkRefusalAfterDecommission(t *testing.T, exchangeRequest func(net.Conn) 
 			config, configErr := authority.NewTLSConfig(keyPair)
 			rawConn, dialErr := c.network.Dial(t.Context(), clientAddress, "tls:7201")
 			require.NoError(t, issueErr, configErr, dialErr)
-			conns[id], err = greetServer(t, rawConn, config)
+			conns[id], err = exchangeHandshake(t, rawConn, config)
 			require.NoError(t, err, exchangeProposal(conns[id]), conns[id].SetDeadline(time.Time{}))
 		}
 		require.NoError(t, c.GetHost(1).DecommissionHost(t.Context(), 4))

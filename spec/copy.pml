@@ -44,11 +44,11 @@ inline toggle_copy(host) {
 #define CAN_CONFIRM(host) (!CONTAINS(ignoring_copies, host) && !IS_NEW(host))
 #endif
 
-/* host receives the greeting of peer. */
-inline greet_copy(host, peer) {
+/* host receives the handshake of peer. */
+inline exchange_handshake(host, peer) {
 	d_step {
 		CONTAINS(running_copies, host) && CONTAINS(running_copies, peer) ->
-		printf("copy %d is greeted by copy %d\n", host, peer);
+		printf("copy %d receives the handshake of copy %d\n", host, peer);
 		if
 		:: CAN_CONFIRM(peer) -> REMOVE_HOST(ignoring_copies, host)
 #ifndef NO_INHERITANCE
@@ -87,7 +87,7 @@ end:
 	do
 	FOR_EACH_HOST(toggle_original)
 	FOR_EACH_HOST(toggle_copy)
-	FOR_EACH_PAIR(greet_copy)
+	FOR_EACH_PAIR(exchange_handshake)
 	FOR_EACH_PAIR(dial_original)
 	od
 }

@@ -114,7 +114,7 @@ func (m *Machine) runWork(work task.Completion) {
 	case *task.Restore:
 		m.restore(work)
 	case *task.SaveSnapshot:
-		m.capture(work)
+		m.captureSnapshot(work)
 	case *task.LoadDatabase:
 		m.loadDatabase(work)
 	case *task.LabelDatabase:

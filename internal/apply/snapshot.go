@@ -25,8 +25,8 @@ func (v countedView) Close() error {
 	return v.View.Close()
 }
 
-// capture starts the task that writes a snapshot, or posts it back with the error.
-func (m *Machine) capture(work *task.SaveSnapshot) {
+// captureSnapshot starts the task that writes a snapshot, or posts it back with the error.
+func (m *Machine) captureSnapshot(work *task.SaveSnapshot) {
 	work.View, work.Err = m.openView(work)
 	m.Sink.PostCompletion(task.ViewCaptured{Group: m.Group})
 	if work.Err != nil {

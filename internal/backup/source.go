@@ -60,13 +60,13 @@ func (r *probeResult) isPreferredTo(other *probeResult, group *Group) (bool, err
 func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.HostID) probeResult {
 	result := probeResult{host: host}
 	if _, isSilent := g.silentHosts.Load(host); isSilent {
-		result.err = pull.ErrSilent
+		result.err = pull.ErrSourceTimeout
 		return result
 	}
 	request := Request{Group: group.ID, IsProbe: true, AllowStale: g.config.AllowStale}
 	result.ReplicaState, result.err = readState(g.config.Cluster.OpenAnswer(ctx, host, request))
 	switch {
-	case errors.Is(result.err, pull.ErrSilent):
+	case errors.Is(result.err, pull.ErrSourceTimeout):
 		g.silentHosts.Store(host, true)
 	case result.err == nil && slices.Contains(group.Predecessors.Lineages, result.Membership.Lineage):
 		result.err = errors.New("its replica is that of a destroyed group with this id")

@@ -82,7 +82,7 @@ type Agent struct {
 	offer                    offer
 	founding                 survey
 	swapSurvey, voteSurvey   survey
-	founder                  founder
+	bootstrapHost            bootstrapHost
 	recovery                 recovery
 	restoreComparison        restoreComparison
 	calls                    []*Call
@@ -137,7 +137,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	}
 	a.receiveOwnMessages()
 	if observations.NewerPeer != 0 {
-		a.fetchNews(observations.NewerPeer)
+		a.fetchCatalogDelta(observations.NewerPeer)
 	}
 	a.answerCallers()
 	a.advanceLocalCalls()
@@ -148,7 +148,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.discoverCatalog()
 		a.advanceInvitations()
 		a.advanceInitialization()
-		a.advanceFounder()
+		a.advanceBootstrapHost()
 		a.advanceRecovery()
 		a.reviewReplicas()
 		a.maintainDeferredPins()

@@ -108,7 +108,7 @@ func (a *Agent) startRequest(c *caller, received forwardedRequest) *inboundReque
 		return r
 	}
 	// The forwarder has had the handshake, but may not have heard of an exclusion yet.
-	isExcluded := r.Host != c.host && a.registry.checkAdmission(r.Host, &greeting{
+	isExcluded := r.Host != c.host && a.registry.checkAdmission(r.Host, &handshakeInfo{
 		IsNew: r.Request.IsNew, JoinedAt: r.Request.JoinedAt,
 	}) != nil
 	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.isEmpty() {

@@ -9,7 +9,7 @@ type exchangeRequest struct {
 	ID      uint64  `json:"id"`
 	Command command `json:"command"`
 	Query   query   `json:"query"`
-	// IsNew and JoinedAt are those of the host's greeting, which the member has not seen if the request is forwarded.
+	// IsNew and JoinedAt are those of the host's handshake info, which the member has not seen if the request is forwarded.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 }
@@ -33,10 +33,10 @@ type exchange struct {
 // client is the agent's side of the exchanges with the catalog.
 type client struct {
 	uplink
-	current *exchange
-	newsLog newsLog
-	listing listing
-	// isSyncDue says that the catalog may have news.
+	current         *exchange
+	catalogDeltaLog catalogDeltaLog
+	listing         listing
+	// isSyncDue says that the catalog may have catalog delta.
 	isSyncDue bool
 	// requiredRevision must be durable before the next exchange. It binds the host to the catalog, so that it never
 	// returns to an earlier one, and during a fill it covers the exclusions.
@@ -45,8 +45,8 @@ type client struct {
 	// host can name the others to a later catalog.
 	registeredRevision uint64
 	// version is that of the last answer, or zero.
-	version   uint64
-	isFilling bool
+	version                 uint64
+	isCollectingHostReports bool
 	// restoredReportCount counts the registryContent.RestoredGroups that the catalog has been told. hasRestoredGroups
 	// says that some host has told it all of them, and that the cluster has had no earlier catalog.
 	restoredReportCount int
@@ -161,9 +161,9 @@ func (a *Agent) addCalls(e *exchange) {
 func (a *Agent) handleAnswer(received *answer) {
 	c, e := &a.client, a.client.current
 	c.current = nil
-	a.logNews(&e.request.Query, received)
+	a.logCatalogDelta(&e.request.Query, received)
 	c.version = received.Version
-	c.isFilling = received.IsFilling
+	c.isCollectingHostReports = received.IsCollectingHostReports
 	c.destinationCount = received.DestinationCount
 	a.advanceRestoredReports(e)
 	a.storeHosts(received, e.request.Command.Registration != nil)

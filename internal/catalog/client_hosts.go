@@ -11,7 +11,7 @@ import (
 // of the address book, of the stored memberships, and of the earlier catalogs.
 func (a *Agent) buildRegistration() *registration {
 	r := &registration{HostSettings: a.config.Settings, JoinedAt: a.stored.JoinedAt, Version: a.client.version}
-	if !a.client.isFilling {
+	if !a.client.isCollectingHostReports {
 		return r
 	}
 	peers, hosts := a.registry.getPeers(), a.listKnownHosts()
@@ -79,7 +79,7 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 			content.JoinedAt = a.stampVersion(received.Version)
 		}
 	})
-	if c.isFilling {
+	if c.isCollectingHostReports {
 		c.requiredRevision = revision
 	}
 	if isNewlyRegistered {
@@ -116,12 +116,12 @@ func (a *Agent) storePeer(record *HostRecord) {
 // canEnroll reports whether the catalog would create a group for this host now.
 func (a *Agent) canEnroll() bool {
 	c := &a.client
-	return c.registeredRevision != 0 && a.host.DurableRevision >= c.registeredRevision && !c.isFilling
+	return c.registeredRevision != 0 && a.host.DurableRevision >= c.registeredRevision && !c.isCollectingHostReports
 }
 
 // describeFill returns what the fill of the catalog is waiting for, or nil.
 func (a *Agent) describeFill() error {
-	if !a.client.isFilling {
+	if !a.client.isCollectingHostReports {
 		return nil
 	}
 	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; "+

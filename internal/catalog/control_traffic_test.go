@@ -180,7 +180,7 @@ func TestHostMovesUpALevelOnlyAfterItsNearestForwardersHaveStayedSilent(t *testi
 	}
 }
 
-func TestNewsOfAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
+func TestDeltaFromAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
 	f := newTrafficFixture(t)
 	f.applyCommand(command{Reports: []report{{Group: 9, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
 	peer, _ := f.startAgent(20)
@@ -191,19 +191,19 @@ func TestNewsOfAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
 	f.applyCommand(command{Actions: []action{{Kind: actionDecommission, Host: 150}}})
 	f.applyCommand(command{Actions: []action{*f.state.Groups[9].buildAction(actionDestroy)}})
 	f.synchronize(peer)
-	bystander.storeNews(peer.buildNews(bystander.stored.Epoch))
+	bystander.storeCatalogDelta(peer.buildCatalogDelta(bystander.stored.Epoch))
 	if bystander.client.isSyncDue || bystander.stored.Epoch != f.state.Epoch ||
 		!bystander.registry.IsDecommissioned(150) || !bystander.stored.KnownHosts.hasHost(301) {
 		t.Errorf("the host has stored %+v, and asks the catalog: %t", bystander.stored, bystander.client.isSyncDue)
 	}
 	epoch := member.stored.Epoch
-	if member.storeNews(bystander.buildNews(epoch)); !member.client.isSyncDue || member.stored.Epoch != epoch {
+	if member.storeCatalogDelta(bystander.buildCatalogDelta(epoch)); !member.client.isSyncDue || member.stored.Epoch != epoch {
 		t.Error("a host that stores the destroyed group does not ask the catalog")
 	}
 	restarted, _ := f.startAgent(23)
 	restarted.client.version = 0
-	if f.synchronize(restarted); restarted.buildNews(epoch).Epoch != 0 {
-		t.Error("a host tells news from before its restart, whose records it lacks")
+	if f.synchronize(restarted); restarted.buildCatalogDelta(epoch).Epoch != 0 {
+		t.Error("a host sends a catalog delta from before its restart, whose records it lacks")
 	}
 }
 

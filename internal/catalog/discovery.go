@@ -28,7 +28,7 @@ func (a *Agent) discoverCatalog() {
 }
 
 // findFirstParent returns the host, if any, through which this one will reach the catalog of a new cluster. A host
-// tells those that have asked it when it is initialized, so that news takes the same route as their first requests.
+// tells those that have asked it when it is initialized, so that catalog delta takes the same route as their first requests.
 func (a *Agent) findFirstParent() []wire.HostID {
 	if forwarders := a.listOwnForwarders(); len(forwarders) > 0 {
 		return forwarders[:1]

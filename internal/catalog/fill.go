@@ -14,13 +14,13 @@ import (
 func (a *Agent) mayJoinCatalog() bool {
 	c := &a.client
 	own := c.hosts[a.self]
-	return !c.isFilling || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == HostLost || own.IsDecommissioned
+	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == HostLost || own.IsDecommissioned
 }
 
 // listRestoredReports returns the next part of registryContent.RestoredGroups that the fill may lack.
 func (a *Agent) listRestoredReports() []report {
 	c := &a.client
-	if !c.isFilling || c.hasRestoredGroups {
+	if !c.isCollectingHostReports || c.hasRestoredGroups {
 		return nil
 	}
 	remaining := a.stored.RestoredGroups[min(c.restoredReportCount, len(a.stored.RestoredGroups)):]
@@ -33,7 +33,7 @@ func (a *Agent) advanceRestoredReports(e *exchange) {
 	c.restoredReportCount += e.restoredReportCount
 	switch {
 	case len(a.stored.RestoredGroups) == 0:
-	case !c.isFilling:
+	case !c.isCollectingHostReports:
 		a.registry.update(func(content *registryContent) { content.RestoredGroups = nil })
 	// A catalog with a higher counter has a predecessor, which may have created groups that the backups lack.
 	case c.restoredReportCount >= len(a.stored.RestoredGroups) && a.stored.Catalog.Lineage>>wire.LineageCounterShift == 1:
@@ -49,7 +49,7 @@ func (a *Agent) learnRestoredGroups(m *message) {
 	}
 }
 
-// checkFillOutlastsLoss fails if the fill awaits only its founder, host, whose loss would end it before any report,
+// checkFillOutlastsLoss fails if the fill awaits only its bootstrap host, host, whose loss would end it before any report,
 // unless s shows that no other known host has anything to report.
 func (a *Agent) checkFillOutlastsLoss(s *survey, host wire.HostID) error {
 	for id, record := range a.client.hosts {
@@ -60,7 +60,7 @@ func (a *Agent) checkFillOutlastsLoss(s *survey, host wire.HostID) error {
 	awaited := slices.DeleteFunc(append(a.listKnownHosts(), a.self), func(id wire.HostID) bool {
 		return id == host || s.isAnsweredBy(a.getContact(id)) && a.getContact(id).isNew
 	})
-	if !a.client.isFilling || len(awaited) == 0 {
+	if !a.client.isCollectingHostReports || len(awaited) == 0 {
 		return nil
 	}
 	a.advanceSurvey(s, awaited, surveyRequest{})

@@ -87,7 +87,7 @@ func (f *fillFixture) assertHostState(t *testing.T, host wire.HostID, expected H
 func TestFillNeedsConstantNumberOfExchangesPerHost(t *testing.T) {
 	f := newFillFixture(t, 20)
 	f.runExchanges(slices.Repeat(f.state.listHosts(), 3)...)
-	if f.state.IsFilling {
+	if f.state.IsCollectingHostReports {
 		t.Fatalf("after 3 exchanges per host, the fill awaits hosts %v", listAwaitedHosts(f.state.Hosts))
 	}
 }

@@ -42,7 +42,7 @@ type message struct {
 	Wait         *waitNotice    `json:"wait,omitempty"`
 	Survey       *surveyRequest `json:"survey,omitempty"`
 	SurveyAnswer *surveyAnswer  `json:"survey_answer,omitempty"`
-	// IsNotice says that the catalog has news for the recipient.
+	// IsNotice says that the catalog has catalog delta for the recipient.
 	IsNotice      bool                         `json:"notice,omitempty"`
 	IsInitRequest bool                         `json:"init,omitempty"`
 	InitStatus    *initStatus                  `json:"init_status,omitempty"`
@@ -55,7 +55,7 @@ type message struct {
 func (a *Agent) send(host wire.HostID, m *message) {
 	m.Catalog = a.stored.Catalog
 	m.IsNew = a.stored.IsNew
-	m.HasRestoredGroups = a.client.hasRestoredGroups && a.client.isFilling
+	m.HasRestoredGroups = a.client.hasRestoredGroups && a.client.isCollectingHostReports
 	if host == a.self {
 		a.ownMessages = append(a.ownMessages, m)
 		a.environment.Wake()
@@ -172,8 +172,8 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 	switch {
 	case m.Survey != nil:
 		a.answerSurvey(from, m.Survey)
-	case m.SurveyAnswer != nil && m.SurveyAnswer.News != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:
-		a.storeNews(m.SurveyAnswer.News)
+	case m.SurveyAnswer != nil && m.SurveyAnswer.CatalogDelta != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:
+		a.storeCatalogDelta(m.SurveyAnswer.CatalogDelta)
 	case m.hasRequests():
 		a.acceptRequests(from, m)
 	case m.Response != nil || len(m.ForwardedResponses) > 0:

@@ -99,7 +99,7 @@ func (r *GroupRecord) buildAction(kind actionKind) *action {
 func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
 	var first *GroupRecord
 	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
-		if a.client.isFilling && record.State == GroupPending {
+		if a.client.isCollectingHostReports && record.State == GroupPending {
 			call.Err = a.describeFill()
 			return
 		}
@@ -142,7 +142,7 @@ func (a *Agent) LocateGroup(id wire.GroupID) *Call {
 		case record.State == GroupCreated:
 			call.Groups = []*GroupRecord{record}
 			call.finish(nil)
-		case a.client.isFilling && record.State == GroupPending:
+		case a.client.isCollectingHostReports && record.State == GroupPending:
 			call.Err = a.describeFill()
 		default:
 			call.finish(ErrGroupNotFound)

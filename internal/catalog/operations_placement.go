@@ -36,7 +36,7 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 			return !exists || host.DescribeForPlanner().IsLeaving
 		})
 		switch {
-		case a.client.isFilling && record.State == GroupPending:
+		case a.client.isCollectingHostReports && record.State == GroupPending:
 			call.Err = a.describeFill()
 		case record.State != GroupCreated:
 			call.finish(ErrGroupNotFound)
@@ -148,7 +148,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 				if !call.hasSentChange {
 					call.nextAt = a.now
 				}
-			case a.now >= failAt && (!record.IsLeaving || a.client.isFilling):
+			case a.now >= failAt && (!record.IsLeaving || a.client.isCollectingHostReports):
 				call.finish(fmt.Errorf("%w: %w", request.ErrInvalidChange, obstacle))
 			}
 		},

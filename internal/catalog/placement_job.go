@@ -60,20 +60,20 @@ func (a *Agent) maintainPlacement() {
 		return
 	}
 	_, version := s.state.getProgress()
-	hasNews := version != j.records.version && a.isDue(j.refreshAt)
-	if hasNews {
+	hasCatalogDelta := version != j.records.version && a.isDue(j.refreshAt)
+	if hasCatalogDelta {
 		a.refreshRecords()
 	}
 	if !j.isActive {
 		return
 	}
-	hasNews = a.maintainPlan() || hasNews
+	hasCatalogDelta = a.maintainPlan() || hasCatalogDelta
 	isTick := a.isDue(j.tickAt)
 	if isTick {
 		j.tickAt = a.scheduleStep(placementTickInterval.ToDuration(a.config.ElectionTimeout))
 		a.probeHosts()
 	}
-	if hasNews || isTick || !j.monitor.hasSurveyed {
+	if hasCatalogDelta || isTick || !j.monitor.hasSurveyed {
 		a.submitJobCommand(a.listJobActions(isTick))
 	}
 }

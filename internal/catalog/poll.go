@@ -9,7 +9,7 @@ import (
 )
 
 // Each host polls its forwarder, and each member the catalog's leader. A poll says which hosts are running, and the
-// frame of its answer carries the catalog's stamp, so it also brings news to hosts that share no group. A request
+// frame of its answer carries the catalog's stamp, so it also brings catalog delta to hosts that share no group. A request
 // says the same, so a host that makes requests polls less.
 
 // presence is what a host and the hosts that poll it know about running hosts.

@@ -23,7 +23,7 @@ func (a *Agent) IsAwaitedByCatalog() bool {
 	return isCandidate && a.describeUnavailability() == nil && slices.ContainsFunc(a.replicas.list, isVoter)
 }
 
-// SynchronizeRegistration begins a call that ends once the agent has the catalog's news, and the catalog has the record
+// SynchronizeRegistration begins a call that ends once the agent has the catalog's catalog delta, and the catalog has the record
 // of this host. The registration follows the first answer, so a new host needs two exchanges.
 func (a *Agent) SynchronizeRegistration() *Call {
 	hasAnswer := false
@@ -42,7 +42,7 @@ func (a *Agent) SynchronizeRegistration() *Call {
 // log, record or message shows that the group lists this host, or is about to.
 func (a *Agent) IsWaitingToJoin(id wire.GroupID) bool {
 	r := a.replicas.byID[id]
-	if r == nil || r.summary.Group == nil || a.client.isFilling {
+	if r == nil || r.summary.Group == nil || a.client.isCollectingHostReports {
 		return false
 	}
 	facts := a.collectFacts(r)

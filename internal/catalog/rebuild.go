@@ -13,7 +13,7 @@ import (
 )
 
 // ErrCatalogHasMajority says that a catalog was not rebuilt because it can still serve.
-var ErrCatalogHasMajority = errors.New("it has a majority")
+var ErrCatalogHasMajority = errors.New("the catalog still has a majority")
 
 // rebuildDelayTimeouts is the least time, in election timeouts, before a rebuild. The old catalog can hold an election
 // in it and answer through any of its members, and a host that was named as lost by mistake can object.
@@ -21,12 +21,12 @@ const rebuildDelayTimeouts = maxVoterCount
 
 // rebuildCall is the state of one RebuildCatalog.
 type rebuildCall struct {
-	census census
-	// lineage is that of the catalog to replace, and founder is zero until the census has selected it.
+	inventory inventory
+	// lineage is that of the catalog to replace, and bootstrapHost is zero until the inventory has selected it.
 	lineage       uint64
-	founder       wire.HostID
+	bootstrapHost wire.HostID
 	nextRequestAt time.Duration
-	// otherCallers lists the hosts whose census for a rebuild has reached this one.
+	// otherCallers lists the hosts whose inventory for a rebuild has reached this one.
 	otherCallers []wire.HostID
 }
 
@@ -34,11 +34,11 @@ type rebuildCall struct {
 // other host, and then asks the one with the newest copy to begin a catalog with that content.
 func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 	lostHosts = sortHosts(slices.Clone(lostHosts))
-	r := rebuildCall{census: census{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
+	r := rebuildCall{inventory: inventory{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 	return a.startCall(&Call{
 		rebuild: &r,
 		handleAnswer: func(call *Call, _ *answer) {
-			if r.founder == 0 {
+			if r.bootstrapHost == 0 {
 				call.finish(describeMajority(a.stored.Catalog.Voters))
 			}
 		},
@@ -50,18 +50,18 @@ func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 				call.finish(describeDeclaredLoss(a.self))
 			case !a.isInitialized():
 				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
-			case a.stored.Catalog.Lineage != r.lineage && r.founder != 0:
+			case a.stored.Catalog.Lineage != r.lineage && r.bootstrapHost != 0:
 				call.finish(nil)
 			case a.stored.Catalog.Lineage != r.lineage:
-				r = rebuildCall{census: census{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
+				r = rebuildCall{inventory: inventory{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 				a.scheduleStep(0)
-			case r.founder == 0:
-				a.selectFounder(call, &r)
+			case r.bootstrapHost == 0:
+				a.selectBootstrapHost(call, &r)
 			case a.isDue(r.nextRequestAt):
 				r.nextRequestAt = a.scheduleStep(operatorRetryInterval.ToDuration(a.config.ElectionTimeout))
 				call.hasSentChange = true
-				call.Err = fmt.Errorf("host %d, which has the newest copy, has not begun the new catalog", r.founder)
-				a.send(r.founder, &message{Rebuild: &rebuildRequest{Lineage: r.lineage, LostHosts: lostHosts}})
+				call.Err = fmt.Errorf("host %d, which has the newest copy, has not begun the new catalog", r.bootstrapHost)
+				a.send(r.bootstrapHost, &message{Rebuild: &rebuildRequest{Lineage: r.lineage, LostHosts: lostHosts}})
 			}
 		},
 	})
@@ -71,40 +71,40 @@ func describeMajority(voters []wire.HostID) error {
 	return fmt.Errorf("the catalog on hosts %v is not replaced: %w", voters, ErrCatalogHasMajority)
 }
 
-// selectFounder sets r.founder once the census is complete, or ends call if the census forbids the rebuild.
-func (a *Agent) selectFounder(call *Call, r *rebuildCall) {
-	answers, err := a.advanceCensus(&r.census)
+// selectBootstrapHost sets r.bootstrap host once the inventory is complete, or ends call if the inventory forbids the rebuild.
+func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall) {
+	answers, err := a.advanceInventory(&r.inventory)
 	if call.Err = errors.New("the old catalog still has time to answer"); err != nil {
 		call.Err = fmt.Errorf("%w; a rebuild waits for every host that was not named as lost", err)
 	}
-	for _, host := range r.census.lostHosts {
-		if answer := r.census.findAnswer(a.getContact(host)); answer != nil && !answer.IsEmpty {
+	for _, host := range r.inventory.lostHosts {
+		if answer := r.inventory.findAnswer(a.getContact(host)); answer != nil && !answer.IsEmpty {
 			call.finish(fmt.Errorf("%w: host %d was named as lost, but runs with its data", request.ErrInvalidChange, host))
 		}
 	}
-	if !a.hasWaitedSince(r.census.survey.startedAt, rebuildDelayTimeouts) || err != nil {
+	if !a.hasWaitedSince(r.inventory.survey.startedAt, rebuildDelayTimeouts) || err != nil {
 		return
 	}
 	knownHosts := a.stored.KnownHosts.listHosts()
-	if i := slices.IndexFunc(r.census.lostHosts, func(id wire.HostID) bool { return !slices.Contains(knownHosts, id) }); i >= 0 {
-		call.finish(fmt.Errorf("%w: no host knows host %d", request.ErrInvalidChange, r.census.lostHosts[i]))
+	if i := slices.IndexFunc(r.inventory.lostHosts, func(id wire.HostID) bool { return !slices.Contains(knownHosts, id) }); i >= 0 {
+		call.finish(fmt.Errorf("%w: no host knows host %d", request.ErrInvalidChange, r.inventory.lostHosts[i]))
 		return
 	}
 	if hasCatalogMajority(answers) {
 		call.finish(describeMajority(a.stored.Catalog.Voters))
 		return
 	}
-	r.founder = chooseFounder(answers, a.findPreferredFounder(r, answers))
+	r.bootstrapHost = chooseBootstrapHost(answers, a.findPreferredBootstrapHost(r, answers))
 	a.scheduleStep(0)
 }
 
-// findPreferredFounder returns the same host on the callers of overlapping rebuilds: the founder that one has selected,
+// findPreferredBootstrapHost returns the same host on the callers of overlapping rebuilds: the bootstrap host that one has selected,
 // or else the lowest caller. Of two callers, the later one has the other's answer, and the earlier one its request.
-func (a *Agent) findPreferredFounder(r *rebuildCall, answers map[wire.HostID]*censusAnswer) wire.HostID {
+func (a *Agent) findPreferredBootstrapHost(r *rebuildCall, answers map[wire.HostID]*inventoryAnswer) wire.HostID {
 	callers := append([]wire.HostID{a.self}, r.otherCallers...)
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
-		if founder := answers[host].Founder; answers[founder] != nil {
-			return founder
+		if bootstrapHost := answers[host].BootstrapHost; answers[bootstrapHost] != nil {
+			return bootstrapHost
 		}
 		if answers[host].IsRebuilding {
 			callers = append(callers, host)
@@ -114,37 +114,37 @@ func (a *Agent) findPreferredFounder(r *rebuildCall, answers map[wire.HostID]*ce
 }
 
 // announceRebuilds adds this host's rebuilds to its answer to caller, and lets them know of the rebuild of caller.
-func (a *Agent) announceRebuilds(answer *censusAnswer, caller wire.HostID) {
+func (a *Agent) announceRebuilds(answer *inventoryAnswer, caller wire.HostID) {
 	for _, call := range a.calls {
 		if r := call.rebuild; r != nil && !call.isDone {
 			answer.IsRebuilding = true
-			answer.Founder = max(answer.Founder, r.founder)
+			answer.BootstrapHost = max(answer.BootstrapHost, r.bootstrapHost)
 			r.otherCallers = sortHosts(append(r.otherCallers, caller))
 		}
 	}
 }
 
-// chooseFounder returns the host with the newest copy of the catalog, and prefers caller among equal ones.
+// chooseBootstrapHost returns the host with the newest copy of the catalog, and prefers caller among equal ones.
 //
 // A caller without an answer has been emptied and named as lost, and founds the catalog only if no host has data. A new
-// catalog first awaits only its founder, whose report names the other hosts. So the founder's own loss would end the
+// catalog first awaits only its bootstrap host, whose report names the other hosts. So the bootstrap host's own loss would end the
 // fill before any report, and the catalog would create existing groups again.
-func chooseFounder(answers map[wire.HostID]*censusAnswer, caller wire.HostID) wire.HostID {
-	founder := caller
+func chooseBootstrapHost(answers map[wire.HostID]*inventoryAnswer, caller wire.HostID) wire.HostID {
+	bootstrapHost := caller
 	var newest wire.CatalogStamp
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
 		version := answers[host].Copy
-		if answers[founder] == nil || version.IsNewerThan(newest) || version == newest && host == caller {
-			founder, newest = host, version
+		if answers[bootstrapHost] == nil || version.IsNewerThan(newest) || version == newest && host == caller {
+			bootstrapHost, newest = host, version
 		}
 	}
-	return founder
+	return bootstrapHost
 }
 
 // hasCatalogMajority reports whether the working replicas are a majority of the latest membership among answers. An
 // earlier one proves nothing: its host may have been cut off or rolled back while the catalog moved.
-func hasCatalogMajority(answers map[wire.HostID]*censusAnswer) bool {
-	latest := &censusAnswer{}
+func hasCatalogMajority(answers map[wire.HostID]*inventoryAnswer) bool {
+	latest := &inventoryAnswer{}
 	for _, answer := range answers {
 		if answer.Position.IsNewerThan(latest.Position) {
 			latest = answer
@@ -157,7 +157,7 @@ func hasCatalogMajority(answers map[wire.HostID]*censusAnswer) bool {
 		return len(voters) > 0 && len(slices.DeleteFunc(slices.Clone(voters), cannotVote)) <= len(voters)/2
 	}
 	// Only a replica that can vote becomes the leader, and it needs a majority of its own latest membership.
-	candidate := &censusAnswer{}
+	candidate := &inventoryAnswer{}
 	for _, voter := range slices.Concat(latest.VoterSets...) {
 		if !cannotVote(voter) && answers[voter.Host].Position.IsNewerThan(candidate.Position) {
 			candidate = answers[voter.Host]

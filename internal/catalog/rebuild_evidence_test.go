@@ -12,7 +12,7 @@ func TestRebuildRefusesALostHostThatIsLoadingItsData(t *testing.T) {
 	a := newFillFixture(t, 2).agents[1]
 	call := a.RebuildCatalog(2)
 	call.advance(call)
-	answer := &surveyAnswer{ID: a.surveys.lastID, Rules: currentRules, Census: &censusAnswer{IsLoading: true}}
+	answer := &surveyAnswer{ID: a.surveys.lastID, Rules: currentRules, Inventory: &inventoryAnswer{IsLoading: true}}
 	a.recordContact(2, a.host.Incarnation, &message{SurveyAnswer: answer})
 	call.advance(call)
 	if !call.isDone || !errors.Is(call.Err, request.ErrInvalidChange) {
@@ -25,7 +25,7 @@ func TestCatalogHasNoMajorityIfItsVotersCannotLeaveAJointMembership(t *testing.T
 	incoming := []wire.Member{{Host: 1, Replica: 1}, {Host: 2, Replica: 2}}
 	outgoing := []wire.Member{{Host: 1, Replica: 1}, {Host: 3, Replica: 3}}
 	joint, final := wire.Position{Index: 8, Term: 1}, wire.Position{Index: 9, Term: 1}
-	answers := map[wire.HostID]*censusAnswer{
+	answers := map[wire.HostID]*inventoryAnswer{
 		1: {Replica: 1, VoterSets: [][]wire.Member{incoming, outgoing}, Position: joint},
 		2: {Replica: 2, VoterSets: [][]wire.Member{incoming, outgoing}, Position: joint},
 		3: {Replica: 99, VoterSets: [][]wire.Member{incoming, nil}, Position: final},

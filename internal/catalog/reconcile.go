@@ -138,7 +138,7 @@ func (a *Agent) isProgramStarting() bool {
 // isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
 // its predecessor, whose leader makes contact twice in each election timeout.
 func (a *Agent) isCatalogComplete() bool {
-	return !needsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isFilling
+	return !needsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isCollectingHostReports
 }
 
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.

@@ -12,8 +12,8 @@ import (
 )
 
 // A recovered replica may be a former member of a group that runs elsewhere. So it leads only on evidence: from the
-// catalog that it knew before the recovery, or else from a census. A recovered catalog would supersede a running one,
-// so it is announced only after a census too.
+// catalog that it knew before the recovery, or else from an inventory. A recovered catalog would supersede a running one,
+// so it is announced only after an inventory too.
 
 // storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
 type storedRecovery struct {
@@ -123,8 +123,8 @@ func ReadCatalogLineage(state *wire.HostState) (uint64, error) {
 // recovery is the agent's progress with a storedRecovery.
 type recovery struct {
 	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
-	groups map[wire.GroupID]wire.Position
-	census census
+	groups    map[wire.GroupID]wire.Position
+	inventory inventory
 	// lostSurvey asks the lost hosts whether they still vote.
 	lostSurvey survey
 	// unaddressedHosts lists those that it cannot ask, and unaddressedAt is when there last were any.
@@ -132,12 +132,12 @@ type recovery struct {
 	unaddressedAt    time.Duration
 	// checkedAt is when this run has first found storedRecovery.IsChecked set.
 	checkedAt time.Duration
-	// answeredHosts lists the hosts that have answered the census from their data.
+	// answeredHosts lists the hosts that have answered the inventory from their data.
 	answeredHosts []wire.HostID
-	// isComplete says that the census has all its answers. Otherwise err says why, once it has begun.
+	// isComplete says that the inventory has all its answers. Otherwise err says why, once it has begun.
 	isComplete bool
 	err        error
-	// isCatalogConfirmed says that the census has found no better catalog than the recovered one.
+	// isCatalogConfirmed says that the inventory has found no better catalog than the recovered one.
 	isCatalogConfirmed bool
 	// advancedHosts maps a group to the hosts that have a later membership than the recovered log.
 	advancedHosts map[wire.GroupID][]wire.HostID
@@ -145,7 +145,7 @@ type recovery struct {
 
 func (r *recovery) listGroups() map[wire.GroupID]wire.Position { return maps.Clone(r.groups) }
 
-// advanceRecovery runs the census while a promoted replica lacks the catalog's evidence.
+// advanceRecovery runs the inventory while a promoted replica lacks the catalog's evidence.
 func (a *Agent) advanceRecovery() {
 	stored, state := a.stored.Recovery, &a.recovery
 	if stored == nil {
@@ -155,15 +155,15 @@ func (a *Agent) advanceRecovery() {
 		a.checkLostHosts()
 	}
 	state.groups = map[wire.GroupID]wire.Position{}
-	needsCensus := a.hasUnannouncedCatalog()
+	needsInventory := a.hasUnannouncedCatalog()
 	for _, r := range a.replicas.list {
 		if r.summary.RecoveredAfter.Index != 0 {
 			state.groups[r.id] = r.summary.RecoveredAfter
-			needsCensus = needsCensus || !r.hint.IsSuperseded &&
+			needsInventory = needsInventory || !r.hint.IsSuperseded &&
 				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
 		}
 	}
-	hasPromotion := len(state.groups) > 0 || needsCensus
+	hasPromotion := len(state.groups) > 0 || needsInventory
 	if len(stored.ObjectingHosts) > 0 && !hasPromotion && !stored.IsAbandoned {
 		a.registry.update(func(*registryContent) { stored.IsAbandoned = true })
 	}
@@ -181,18 +181,20 @@ func (a *Agent) advanceRecovery() {
 		a.registry.update(func(content *registryContent) { content.Recovery = nil })
 		return
 	}
-	if !needsCensus {
+	if !needsInventory {
 		return
 	}
-	state.census.lostHosts = a.listRecoveryLostHosts()
-	answers, err := a.advanceCensus(&state.census)
+	state.inventory.lostHosts = a.listRecoveryLostHosts()
+	answers, err := a.advanceInventory(&state.inventory)
 	isComplete := err == nil && a.hasWaitedForContact()
 	if isComplete != state.isComplete || getErrorText(err) != getErrorText(state.err) {
 		a.replicas.reviewedPhase = clientPhase{}
 	}
 	state.isComplete = isComplete
 	state.err = err
-	maps.DeleteFunc(answers, func(host wire.HostID, _ *censusAnswer) bool { return slices.Contains(state.census.lostHosts, host) })
+	maps.DeleteFunc(answers, func(host wire.HostID, _ *inventoryAnswer) bool {
+		return slices.Contains(state.inventory.lostHosts, host)
+	})
 	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
 	state.answeredHosts = slices.Sorted(maps.Keys(answers))
 	for _, host := range state.answeredHosts {
@@ -212,10 +214,10 @@ func (a *Agent) checkLostHosts() {
 	if len(stored.ObjectingHosts) > 0 {
 		return
 	}
-	a.advanceSurvey(s, stored.LostHosts, surveyRequest{Census: &censusRequest{Replaced: stored.Replaced}})
+	a.advanceSurvey(s, stored.LostHosts, surveyRequest{Inventory: &inventoryRequest{Replaced: stored.Replaced}})
 	objecting := slices.DeleteFunc(slices.Clone(stored.LostHosts), func(host wire.HostID) bool {
 		c := a.getContact(host)
-		return c.censusID < s.firstID || !c.census.VotesInReplaced
+		return c.inventoryID < s.firstID || !c.inventory.VotesInReplaced
 	})
 	a.findUnaddressedHosts()
 	if len(objecting) > 0 || a.hasWaitedForContact() && a.hasWaitedSince(max(s.startedAt, a.recovery.unaddressedAt), 1) {
@@ -253,7 +255,7 @@ func (a *Agent) votesInAny(lineages map[wire.GroupID]uint64) bool {
 }
 
 // evaluateRecoveredCatalog deletes the recovered catalog if the old one has moved on to hosts that still have it.
-func (a *Agent) evaluateRecoveredCatalog(answers map[wire.HostID]*censusAnswer) {
+func (a *Agent) evaluateRecoveredCatalog(answers map[wire.HostID]*inventoryAnswer) {
 	own := a.getRunningCopy()
 	isOutdated := hasCatalogMajority(answers)
 	for host, answer := range answers {

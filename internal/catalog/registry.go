@@ -58,9 +58,9 @@ type RegistryConfig struct {
 	OnChange func()
 	// Process is random, and not zero.
 	Process uint64
-	// FetchGreetings, if set, sends greeting to host at each of addresses, and returns the greetings of those that
+	// FetchHandshakeInfos, if set, sends handshake info to host at each of addresses, and returns the handshake info of those that
 	// answer within half an election timeout.
-	FetchGreetings func(host wire.HostID, addresses []string, greeting []byte) [][]byte
+	FetchHandshakeInfos func(host wire.HostID, addresses []string, handshakeInfo []byte) [][]byte
 	// OnDuplicateID, if set, is called when a peer has met another process with this host's id.
 	OnDuplicateID func(error)
 	// OnJoinFromNewAddress, if set, must post a loop.JoinFromNewAddress. It is called during a handshake.
@@ -145,11 +145,11 @@ type peerRecord struct {
 	// Announced comes from the peer's handshake or from another peer, and Registered from the catalog.
 	Announced  string `json:"announced,omitempty"`
 	Registered string `json:"registered,omitempty"`
-	// IsUnchecked says that the host had no other address of the peer when it stored Announced. RivalAddress is one that
+	// IsUnchecked says that the host had no other address of the peer when it stored Announced. ConflictingAddress is one that
 	// has been reported since, and that the next handshake checks.
-	IsUnchecked  bool     `json:"unchecked,omitempty"`
-	RivalAddress string   `json:"rival,omitempty"`
-	Move         peerMove `json:"move,omitzero"`
+	IsUnchecked        bool     `json:"unchecked,omitempty"`
+	ConflictingAddress string   `json:"rival,omitempty"`
+	Move               peerMove `json:"move,omitzero"`
 	// HistoryID is from the peer's last handshake, and MetInHistoryID is the one that this host had then.
 	HistoryID      uint64 `json:"history,omitempty"`
 	MetInHistoryID uint64 `json:"met_in,omitempty"`

@@ -19,7 +19,7 @@ var errAddressUnconfirmed = errors.New("this host ignores its stored addresses, 
 	"(Config.Peers); if it is a copy, instead give it its own --advertise-address (Config.AdvertiseAddr)")
 
 // ProbeStoredAddresses asks up to maxContactCount stored peers to confirm this host's address. Consecutive values of
-// round cover all peers. It waits for RegistryConfig.FetchGreetings.
+// round cover all peers. It waits for RegistryConfig.FetchHandshakeInfos.
 func (r *Registry) ProbeStoredAddresses(round int) {
 	peers := r.getPeers()
 	delete(peers, r.config.Host)
@@ -47,18 +47,18 @@ func (r *Registry) sendAddressProbe(host wire.HostID, fallbackAddress string, re
 	if peer.Override != "" && !peer.IsOverrideUnconfirmed {
 		addresses = append(addresses, peer.Override)
 	}
-	// An earlier release answers a greeting with an empty Newcomer, and neither admits nor reports its sender.
-	probe := r.buildGreeting()
-	probe.Newcomer, probe.ProbedAddress, probe.IsAddressUnconfirmed = &process{}, announced, requestsProbe
-	r.fetchGreetings(host, addresses, encodeJSON(probe))
+	// An earlier release answers a handshake info with an empty ConflictingProcess, and neither admits nor reports its sender.
+	probe := r.buildHandshakeInfo()
+	probe.ConflictingProcess, probe.ProbedAddress, probe.IsAddressUnconfirmed = &process{}, announced, requestsProbe
+	r.fetchHandshakeInfos(host, addresses, encodeJSON(probe))
 }
 
-func (g *greeting) isAddressProbe() bool {
-	return g.Newcomer != nil && *g.Newcomer == process{} && g.ProbedAddress != ""
+func (g *handshakeInfo) isAddressProbe() bool {
+	return g.ConflictingProcess != nil && *g.ConflictingProcess == process{} && g.ProbedAddress != ""
 }
 
 // handleAddressProbe handles the probe g from host.
-func (r *Registry) handleAddressProbe(host wire.HostID, g *greeting) {
+func (r *Registry) handleAddressProbe(host wire.HostID, g *handshakeInfo) {
 	if r.checkAdmission(host, g) != nil {
 		return
 	}

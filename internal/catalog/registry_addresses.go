@@ -31,7 +31,7 @@ func (r *Registry) listAddresses(host wire.HostID) (addresses []string) {
 	if host == r.swap.partner {
 		peer.Announced = r.swap.previousAddress
 	}
-	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered, peer.RivalAddress} {
+	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered, peer.ConflictingAddress} {
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}
@@ -122,7 +122,7 @@ func (r *Registry) listInitialVoters() []wire.HostID {
 const maxContactCount = 32
 
 // ListContacts returns the other hosts of the address book. From a larger book than maxContactCount it takes those at
-// doubling distances from this host, so that news reaches every host in a logarithmic number of steps.
+// doubling distances from this host, so that catalog delta reaches every host in a logarithmic number of steps.
 func (r *Registry) ListContacts() []wire.HostID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

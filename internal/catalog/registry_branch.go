@@ -33,10 +33,10 @@ func (b branch) reopen() branch {
 }
 
 // hasBranch reports whether the sender's own data is evidence of its branch. Protocol version 4 has none.
-func (g *greeting) hasBranch() bool { return g.IsCopy && !g.IsNew && g.Process != 0 }
+func (g *handshakeInfo) hasBranch() bool { return g.IsCopy && !g.IsNew && g.Process != 0 }
 
 // checkBranch fails if one of this host and host, which has sent g, has had a leader in a copy of the other's cluster.
-func (c *registryContent) checkBranch(self, host wire.HostID, g *greeting) error {
+func (c *registryContent) checkBranch(self, host wire.HostID, g *handshakeInfo) error {
 	if !c.IsCopy || c.IsNew || !g.hasBranch() || c.Branch.mayJoin(g.Branch) {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (c *registryContent) checkBranch(self, host wire.HostID, g *greeting) error
 }
 
 // joinBranch takes the branch of an admitted peer that has sent g, if that is further. It reports whether c has changed.
-func (c *registryContent) joinBranch(g *greeting, wasCopy bool) (hasChanged bool) {
+func (c *registryContent) joinBranch(g *handshakeInfo, wasCopy bool) (hasChanged bool) {
 	previous := c.Branch
 	switch {
 	case !c.IsCopy:

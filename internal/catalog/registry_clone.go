@@ -35,7 +35,7 @@ func (r *Registry) isClone() bool {
 }
 
 // checkCloneStatus fails if one of this host and host, which has sent g, is a clone, and the other is its original.
-func (r *Registry) checkCloneStatus(host wire.HostID, g *greeting) error {
+func (r *Registry) checkCloneStatus(host wire.HostID, g *handshakeInfo) error {
 	if g.IsClone && g.Address == r.config.Peers[host] {
 		r.markAsClone()
 	}

@@ -82,7 +82,7 @@ func (c *registryContent) markAsCopy() {
 	for host, peer := range c.Peers {
 		peer.Registered = cmp.Or(peer.Announced, peer.Registered)
 		peer.Announced = ""
-		peer.IsUnchecked, peer.RivalAddress = false, ""
+		peer.IsUnchecked, peer.ConflictingAddress = false, ""
 		peer.IsOverrideCopied = peer.Override != ""
 		c.Peers[host] = peer
 	}
@@ -90,7 +90,7 @@ func (c *registryContent) markAsCopy() {
 
 // compareCopyStatus takes the status of a peer that has been admitted with g. An empty host has no evidence of its own,
 // so it confirms nothing, and it becomes part of a copy that it joins.
-func (r *Registry) compareCopyStatus(g *greeting) {
+func (r *Registry) compareCopyStatus(g *handshakeInfo) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.hasMetOriginal = r.hasMetOriginal || g.isOriginal() && !r.content.IsClone
@@ -135,7 +135,7 @@ func (r *Registry) HasNewAddress() bool { return r.hasNewAddress }
 func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
 	peer := r.content.getUncopiedPeer(host)
 	if r.isAddressUnconfirmed {
-		peer.Override, peer.Announced, peer.Registered, peer.RivalAddress = "", "", "", ""
+		peer.Override, peer.Announced, peer.Registered, peer.ConflictingAddress = "", "", "", ""
 	}
 	return peer
 }
@@ -154,7 +154,7 @@ func (c *registryContent) getUncopiedPeer(host wire.HostID) peerRecord {
 
 // isRolledBackCopy reports whether g is from a release with protocol version 4, which cannot say that it is a copy, at
 // an address that this copy has learned since it became one.
-func (r *Registry) isRolledBackCopy(host wire.HostID, g *greeting) bool {
+func (r *Registry) isRolledBackCopy(host wire.HostID, g *handshakeInfo) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return g.Process == 0 && r.content.IsCopy && g.Address != "" && g.Address == r.content.Peers[host].Announced

@@ -16,18 +16,18 @@ func TestMovedClusterAdmitsOnlyItsOwnHostOnProtocolVersion4(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	checkGreeting := func(g greeting) error {
+	checkHandshakeInfo := func(g handshakeInfo) error {
 		g.Incarnation = state.Incarnation
-		return registry.CheckGreeting(2, encodeJSON(&g))
+		return registry.CheckHandshakeInfo(2, encodeJSON(&g))
 	}
-	if err = checkGreeting(greeting{Address: "new2", Process: 1, IsCopy: true}); err != nil {
+	if err = checkHandshakeInfo(handshakeInfo{Address: "new2", Process: 1, IsCopy: true}); err != nil {
 		t.Fatal(err)
 	}
 	registry.markCopyAsClone()
-	if err = checkGreeting(greeting{Address: "new2"}); err != nil {
+	if err = checkHandshakeInfo(handshakeInfo{Address: "new2"}); err != nil {
 		t.Errorf("the moved host is refused after the rollback of its upgrade: %v", err)
 	}
-	if checkGreeting(greeting{Address: "old2"}) == nil {
+	if checkHandshakeInfo(handshakeInfo{Address: "old2"}) == nil {
 		t.Error("the original is admitted")
 	}
 }
@@ -47,7 +47,7 @@ func TestCopyWhosePreviousNameResolvesToItselfNeverJoinsItsOriginal(t *testing.T
 		t.Errorf("the copy dials %q, expected only the address in its Peers", addresses)
 	}
 	registry.markCopyAsClone()
-	if registry.CheckGreeting(3, encodeJSON(&greeting{Incarnation: state.Incarnation, Address: "old3", Process: 1})) == nil {
+	if registry.CheckHandshakeInfo(3, encodeJSON(&handshakeInfo{Incarnation: state.Incarnation, Address: "old3", Process: 1})) == nil {
 		t.Error("the original is admitted after the copy has had a leader")
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // storeAnnouncedAddress keeps the address of a peer that has been admitted with g. Only a new process is looked up, because
 // a lookup causes handshakes itself.
-func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *greeting, isNewProcess bool) {
+func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *handshakeInfo, isNewProcess bool) {
 	if g.Address == "" {
 		return
 	}
@@ -56,28 +56,28 @@ func (r *Registry) getAdmittedProcess(host wire.HostID) process {
 // checkReportedAddress compares the address of an unchecked peer with the one that another host has reported. That host
 // may have admitted the same process, so only the catalog's record confirms it.
 func (a *Agent) checkReportedAddress(host wire.HostID, address string, isFromCatalog bool) {
-	var hasRival bool
+	var hasConflictingProcess bool
 	a.registry.updatePeer(host, func(peer *peerRecord) {
 		switch {
-		case !peer.IsUnchecked || address == "" || peer.RivalAddress != "":
+		case !peer.IsUnchecked || address == "" || peer.ConflictingAddress != "":
 		case address != peer.Announced:
-			peer.RivalAddress, hasRival = address, true
+			peer.ConflictingAddress, hasConflictingProcess = address, true
 		case isFromCatalog:
 			peer.IsUnchecked = false
 		}
 	})
-	if hasRival {
+	if hasConflictingProcess {
 		a.environment.Disconnect(host)
 	}
 }
 
-// finishRivalCheck ends the check of host against rivalAddress, at which isRivalRunning says that another process answers.
-func (r *Registry) finishRivalCheck(host wire.HostID, rivalAddress string, isRivalRunning bool) {
+// finishConflictCheck ends the check of host against conflictingAddress, at which isConflictingProcessRunning says that another process answers.
+func (r *Registry) finishConflictCheck(host wire.HostID, conflictingAddress string, isConflictingProcessRunning bool) {
 	r.updatePeer(host, func(peer *peerRecord) {
-		if rivalAddress != "" && peer.RivalAddress == rivalAddress {
-			peer.IsUnchecked, peer.RivalAddress = false, ""
-			if isRivalRunning {
-				peer.Announced = rivalAddress
+		if conflictingAddress != "" && peer.ConflictingAddress == conflictingAddress {
+			peer.IsUnchecked, peer.ConflictingAddress = false, ""
+			if isConflictingProcessRunning {
+				peer.Announced = conflictingAddress
 				delete(r.processes, host)
 			}
 		}

@@ -45,7 +45,7 @@ func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
 
 // recordHistory stores the history id of host, which has been admitted with g. An empty directory takes the id of the
 // cluster that it joins, because its own zero would be that of a copy's original.
-func (r *Registry) recordHistory(host wire.HostID, g *greeting) {
+func (r *Registry) recordHistory(host wire.HostID, g *handshakeInfo) {
 	r.mutex.Lock()
 	if r.incarnation == 0 && !r.hasMetOriginal && r.content.History.ID == 0 && g.HistoryID != 0 {
 		r.content.History.ID = g.HistoryID

@@ -12,7 +12,7 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 func (r *Registry) JoinsFromNewAddress() bool { return r.joinsFromNewAddress }
 
 // joinUnmovedHost gives up the replica ids of a directory that has moved, if the host that has sent g has not.
-func (r *Registry) joinUnmovedHost(g *greeting) {
+func (r *Registry) joinUnmovedHost(g *handshakeInfo) {
 	r.mutex.Lock()
 	isDue := r.content.HasMoved && (g.isOriginal() || g.hasBranch() && r.content.Branch.hasLeft(g.Branch))
 	r.mutex.Unlock()

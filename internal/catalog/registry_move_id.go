@@ -80,7 +80,7 @@ func (b branch) getCommonDepth(other branch) int {
 }
 
 // checkMove fails if another directory of host than the sender of g has moved with this host, or is expected to.
-func (r *Registry) checkMove(host wire.HostID, g *greeting) error {
+func (r *Registry) checkMove(host wire.HostID, g *handshakeInfo) error {
 	r.mutex.Lock()
 	c := &r.content
 	known, addresses, depth := c.Peers[host].Move, r.listAddresses(host), c.Branch.getCommonDepth(g.Branch)
@@ -103,13 +103,13 @@ func (r *Registry) checkMove(host wire.HostID, g *greeting) error {
 }
 
 // isReachedAt reports whether one of addresses leads to the sender of g.
-func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *greeting) bool {
-	answers := r.fetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: new(g.getProcess())}))
-	return slices.ContainsFunc(answers, func(answer greeting) bool { return answer.getProcess() == g.getProcess() })
+func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *handshakeInfo) bool {
+	answers := r.fetchHandshakeInfos(host, addresses, encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess())}))
+	return slices.ContainsFunc(answers, func(answer handshakeInfo) bool { return answer.getProcess() == g.getProcess() })
 }
 
 // recordMove stores the move of host, which has been admitted with g.
-func (r *Registry) recordMove(host wire.HostID, g *greeting) {
+func (r *Registry) recordMove(host wire.HostID, g *handshakeInfo) {
 	r.updatePeer(host, func(peer *peerRecord) {
 		if depth := r.content.Branch.getCommonDepth(g.Branch); r.content.IsCopy && g.Moves[depth].ID != 0 {
 			peer.Move = peerMove{Depth: depth, ID: g.Moves[depth].ID}

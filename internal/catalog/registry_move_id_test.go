@@ -16,7 +16,7 @@ func startMovedRegistry(
 	if registry.PrepareMove(&stored) {
 		state = stored.State
 	}
-	return registry.buildGreeting().Moves[1].ID, state
+	return registry.buildHandshakeInfo().Moves[1].ID, state
 }
 
 func TestRunAfterACrashAnnouncesTheSameMoveID(t *testing.T) {

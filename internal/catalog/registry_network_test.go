@@ -69,10 +69,10 @@ func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o st
 	p.Registry, err = NewRegistry(RegistryConfig{
 		Host: host, Address: o.advertised, Peers: o.peers, Process: n.processCount, OnChange: func() {},
 		IsOwnAddress: func(address string) bool { return address == o.ownAddress }, OnJoinFromNewAddress: func() { p.hasNewIDs = true },
-		FetchGreetings: func(peer wire.HostID, addresses []string, data []byte) (answers [][]byte) {
+		FetchHandshakeInfos: func(peer wire.HostID, addresses []string, data []byte) (answers [][]byte) {
 			for _, address := range addresses {
-				if target := n.findListener(peer, address); target != nil && target.CheckGreeting(host, data) == nil {
-					answers = append(answers, target.GetGreeting())
+				if target := n.findListener(peer, address); target != nil && target.CheckHandshakeInfo(host, data) == nil {
+					answers = append(answers, target.GetHandshakeInfo())
 				}
 			}
 			return answers
@@ -136,11 +136,11 @@ func (n *registryNetwork) connectHosts() {
 }
 
 func (p *registryProcess) connectTo(acceptor *registryProcess) {
-	if err := acceptor.CheckGreeting(p.config.Host, p.GetGreeting()); err != nil {
+	if err := acceptor.CheckHandshakeInfo(p.config.Host, p.GetHandshakeInfo()); err != nil {
 		if wire.NewRefusal(err).Code == wire.RefusalDuplicateID {
 			p.markAsClone()
 		}
-	} else if p.CheckGreeting(acceptor.config.Host, acceptor.GetGreeting()) == nil {
+	} else if p.CheckHandshakeInfo(acceptor.config.Host, acceptor.GetHandshakeInfo()) == nil {
 		p.connected[acceptor], acceptor.connected[p] = true, true
 	}
 }

@@ -17,18 +17,18 @@ type process struct {
 	Address string `json:"address,omitempty"`
 }
 
-func (g *greeting) getProcess() process { return process{ID: g.Process, Address: g.Address} }
+func (g *handshakeInfo) getProcess() process { return process{ID: g.Process, Address: g.Address} }
 
 // admitProcess fails if another process than the sender of g answers as host. A refusal or silence admits it, so that
 // a machine can be replaced.
-func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
-	newcomer := g.getProcess()
-	addresses, rivalAddress := r.listConflictingAddresses(host, newcomer)
-	for _, answer := range r.fetchGreetings(host, addresses, encodeJSON(&greeting{Newcomer: &newcomer})) {
+func (r *Registry) admitProcess(host wire.HostID, g *handshakeInfo) error {
+	conflictingProcess := g.getProcess()
+	addresses, conflictingAddress := r.listConflictingAddresses(host, conflictingProcess)
+	for _, answer := range r.fetchHandshakeInfos(host, addresses, encodeJSON(&handshakeInfo{ConflictingProcess: &conflictingProcess})) {
 		// A clone that was admitted while its original was down must not keep that out.
-		if answer.getProcess() != newcomer && (!answer.IsClone || r.IsCopy()) {
-			r.finishRivalCheck(host, rivalAddress, true)
-			refusal := describeDuplicate(host, answer.Address, newcomer.Address)
+		if answer.getProcess() != conflictingProcess && (!answer.IsClone || r.IsCopy()) {
+			r.finishConflictCheck(host, conflictingAddress, true)
+			refusal := describeDuplicate(host, answer.Address, conflictingProcess.Address)
 			// A machine that has restarted empty is not the original of the volume that was taken from it.
 			if answer.DirectoryToken == g.DirectoryToken {
 				refusal.Code = wire.RefusalDuplicateID
@@ -36,10 +36,10 @@ func (r *Registry) admitProcess(host wire.HostID, g *greeting) error {
 			return refusal
 		}
 	}
-	r.finishRivalCheck(host, rivalAddress, false)
+	r.finishConflictCheck(host, conflictingAddress, false)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.processes[host] = newcomer
+	r.processes[host] = conflictingProcess
 	return nil
 }
 
@@ -51,25 +51,25 @@ func (r *Registry) getRecordedAddress(host wire.HostID) string {
 	return ""
 }
 
-// listConflictingAddresses returns the addresses at which another process than newcomer may run as host, and the
-// peerRecord.RivalAddress that they cover.
-func (r *Registry) listConflictingAddresses(host wire.HostID, newcomer process) (addresses []string, rivalAddress string) {
+// listConflictingAddresses returns the addresses at which another process than conflicting process may run as host, and the
+// peerRecord.ConflictingAddress that they cover.
+func (r *Registry) listConflictingAddresses(host wire.HostID, conflictingProcess process) (addresses []string, conflictingAddress string) {
 	recorded := r.getRecordedAddress(host)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch rivalAddress = r.getUsablePeer(host).RivalAddress; rivalAddress {
+	switch conflictingAddress = r.getUsablePeer(host).ConflictingAddress; conflictingAddress {
 	case "":
-		return r.listEarlierAddresses(host, newcomer, recorded), ""
-	case newcomer.Address:
-		return nil, rivalAddress
+		return r.listEarlierAddresses(host, conflictingProcess, recorded), ""
+	case conflictingProcess.Address:
+		return nil, conflictingAddress
 	}
-	return []string{rivalAddress}, rivalAddress
+	return []string{conflictingAddress}, conflictingAddress
 }
 
-// listEarlierAddresses returns the addresses to check if newcomer is not the last process of host. The caller holds the mutex.
-func (r *Registry) listEarlierAddresses(host wire.HostID, newcomer process, recorded string) []string {
+// listEarlierAddresses returns the addresses to check if conflicting process is not the last process of host. The caller holds the mutex.
+func (r *Registry) listEarlierAddresses(host wire.HostID, conflictingProcess process, recorded string) []string {
 	admitted, isKnown := r.processes[host]
-	if isKnown && admitted == newcomer {
+	if isKnown && admitted == conflictingProcess {
 		return nil
 	}
 	addresses := r.listAddresses(host)
@@ -79,8 +79,8 @@ func (r *Registry) listEarlierAddresses(host wire.HostID, newcomer process, reco
 	if len(addresses) == 0 {
 		return nil
 	}
-	if newcomer.Address != "" && newcomer.Address != cmp.Or(r.content.Peers[host].Announced, addresses[0]) {
-		return slices.DeleteFunc(addresses, func(address string) bool { return address == newcomer.Address })
+	if conflictingProcess.Address != "" && conflictingProcess.Address != cmp.Or(r.content.Peers[host].Announced, addresses[0]) {
+		return slices.DeleteFunc(addresses, func(address string) bool { return address == conflictingProcess.Address })
 	}
 	if isKnown { // a restart, or a clone that announces the address of its original
 		return addresses[:1]
@@ -92,14 +92,14 @@ func (r *Registry) isOwnProcess(p *process) bool {
 	return *p == process{ID: r.config.Process, Address: r.config.Address}
 }
 
-// reportOwnDuplicate tells the program that a peer has met newcomer, unless that is this process or its predecessor,
+// reportOwnDuplicate tells the program that a peer has met conflicting process, unless that is this process or its predecessor,
 // whose last handshake the peer may check only after a restart.
-func (r *Registry) reportOwnDuplicate(newcomer *process) {
-	if r.previousProcess != 0 && *newcomer == (process{ID: r.previousProcess, Address: r.config.Address}) {
+func (r *Registry) reportOwnDuplicate(conflictingProcess *process) {
+	if r.previousProcess != 0 && *conflictingProcess == (process{ID: r.previousProcess, Address: r.config.Address}) {
 		return
 	}
-	if !r.isOwnProcess(newcomer) && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(newcomer.ID) != newcomer.ID {
-		r.config.OnDuplicateID(describeDuplicate(r.config.Host, r.config.Address, newcomer.Address))
+	if !r.isOwnProcess(conflictingProcess) && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(conflictingProcess.ID) != conflictingProcess.ID {
+		r.config.OnDuplicateID(describeDuplicate(r.config.Host, r.config.Address, conflictingProcess.Address))
 	}
 }
 

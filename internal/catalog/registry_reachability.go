@@ -19,7 +19,7 @@ type formerName struct {
 }
 
 // hasStayedAt reports whether the sender is a host of the cluster with depth, and is not in doubt about that.
-func (g *greeting) hasStayedAt(depth int) bool {
+func (g *handshakeInfo) hasStayedAt(depth int) bool {
 	isAtDepth := depth == 0 && g.isOriginal() || g.hasBranch() && g.Branch == branch{Depth: depth}
 	return isAtDepth && !g.IsAddressUnconfirmed
 }
@@ -32,11 +32,11 @@ func hashPeers(peers map[wire.HostID]string) uint64 {
 
 // probePreviousAddress dials the address about which host is in doubt. If that reaches the sender of g, it replaces g by
 // the answer. It fails if this host might take the sender's original for the sender.
-func (r *Registry) probePreviousAddress(host wire.HostID, g *greeting) error {
-	own := r.buildGreeting()
+func (r *Registry) probePreviousAddress(host wire.HostID, g *handshakeInfo) error {
+	own := r.buildHandshakeInfo()
 	probe := func(address string) {
-		request := encodeJSON(&greeting{Newcomer: new(g.getProcess()), ProbedAddress: address})
-		for _, answer := range r.fetchGreetings(host, []string{address}, request) {
+		request := encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
+		for _, answer := range r.fetchHandshakeInfos(host, []string{address}, request) {
 			if answer.getProcess() == g.getProcess() {
 				*g = answer
 			}
@@ -57,11 +57,11 @@ func (r *Registry) probePreviousAddress(host wire.HostID, g *greeting) error {
 
 // checkOwnAddress ends this host's doubt about its address, as far as host, which has sent g, can. It reports whether the
 // host is still unable to tell if it is a copy with its original's address.
-func (r *Registry) checkOwnAddress(host wire.HostID, g *greeting) (isUnconfirmed bool) {
-	own := r.buildGreeting()
+func (r *Registry) checkOwnAddress(host wire.HostID, g *handshakeInfo) (isUnconfirmed bool) {
+	own := r.buildHandshakeInfo()
 	if own.FormerName.Address != "" && g.hasStayedAt(own.FormerName.Depth) {
-		// A dialer has not seen this host's greeting yet, so it has not probed.
-		r.fetchGreetings(host, append(r.GetAddresses(host), g.Address), encodeJSON(own))
+		// A dialer has not seen this host's handshake info yet, so it has not probed.
+		r.fetchHandshakeInfos(host, append(r.GetAddresses(host), g.Address), encodeJSON(own))
 	}
 	if own.IsAddressUnconfirmed && g.hasStayedAt(own.Branch.Depth) {
 		r.confirmAddress(r.config.Address)
@@ -92,14 +92,14 @@ func (r *Registry) confirmAddress(address string) {
 	r.config.OnChange()
 }
 
-// fetchGreetings returns the valid answers of RegistryConfig.FetchGreetings. A process that is refused anyway, such as
+// fetchHandshakeInfos returns the valid answers of RegistryConfig.FetchHandshakeInfos. A process that is refused anyway, such as
 // another cluster's, is no evidence.
-func (r *Registry) fetchGreetings(host wire.HostID, addresses []string, request []byte) (answers []greeting) {
-	if len(addresses) == 0 || r.config.FetchGreetings == nil {
+func (r *Registry) fetchHandshakeInfos(host wire.HostID, addresses []string, request []byte) (answers []handshakeInfo) {
+	if len(addresses) == 0 || r.config.FetchHandshakeInfos == nil {
 		return nil
 	}
-	for _, data := range r.config.FetchGreetings(host, addresses, request) {
-		var answer greeting
+	for _, data := range r.config.FetchHandshakeInfos(host, addresses, request) {
+		var answer handshakeInfo
 		if json.Unmarshal(data, &answer) == nil && r.checkAdmission(host, &answer) == nil {
 			answers = append(answers, answer)
 		}

@@ -53,8 +53,8 @@ func (r *Registry) getSwap() addressSwap {
 	return r.swap
 }
 
-// confirmSwap examines the greeting of a peer that has been admitted.
-func (r *Registry) confirmSwap(g *greeting) {
+// confirmSwap examines the handshake info of a peer that has been admitted.
+func (r *Registry) confirmSwap(g *handshakeInfo) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.swap.partner != 0 && g.Address == r.swap.previousAddress {

@@ -157,7 +157,7 @@ func (a *Agent) reviewReplicas() {
 		isVerified: true, hasAnswer: a.client.version != 0, canEnroll: a.canEnroll(), isCatalogComplete: a.isCatalogComplete(),
 	}
 	// The notice that lets a new directory register may be lost, and its host is then no longer awaited.
-	awaitsFill := a.stored.IsNew && a.client.isFilling
+	awaitsFill := a.stored.IsNew && a.client.isCollectingHostReports
 	isPeriodic := (s.hasUnsettled || a.stored.MayLackGroups || awaitsFill) && a.isDue(s.reviewAt)
 	a.client.isSyncDue = a.client.isSyncDue || isPeriodic && awaitsFill
 	if !isPeriodic && phase == s.reviewedPhase {

@@ -55,7 +55,7 @@ func TestOnlyVoterOfRejectedLineageIsSuperseded(t *testing.T) {
 
 func TestRegistrationNamesOnlyHostsThatTheCatalogLacks(t *testing.T) {
 	agent := newFillFixture(t, 3).agents[1]
-	agent.client.isFilling = true
+	agent.client.isCollectingHostReports = true
 	agent.client.hosts = map[wire.HostID]HostRecord{2: {ID: 2, HostSettings: HostSettings{Address: "127.0.0.1:2"}}}
 	if named := agent.buildRegistration().Named; len(named) != 1 || named[0].ID != 3 {
 		t.Fatalf("the registration names %+v, expected only host 3", named)

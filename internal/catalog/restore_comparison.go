@@ -105,8 +105,8 @@ func (a *Agent) storeRestoreComparison(host wire.HostID, received *surveyAnswer)
 			continue
 		}
 		// A host that is a member in neither backup does not need the group's latest one.
-		isRival := c.backupLineages[id] == c.lineages[id] && (i < len(answer.ForeignGroups) || r.summary.Latest.HasHost(host))
-		if isRival || slices.Contains(describeMembership(r.summary.Latest, false).Voters, host) {
+		isConflicting := c.backupLineages[id] == c.lineages[id] && (i < len(answer.ForeignGroups) || r.summary.Latest.HasHost(host))
+		if isConflicting || slices.Contains(describeMembership(r.summary.Latest, false).Voters, host) {
 			a.storeRestoreConflict(r)
 		}
 	}

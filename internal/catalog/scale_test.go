@@ -38,7 +38,7 @@ func TestHostOfALargeClusterStoresFewRecordsButNamesEveryHost(t *testing.T) {
 	if recordCount := len(agent.client.hosts); recordCount != 1 {
 		t.Errorf("a restart has fetched %d host records, expected only its own", recordCount)
 	}
-	agent.client.isFilling = true
+	agent.client.isCollectingHostReports = true
 	if namedCount := len(agent.buildRegistration().Named); namedCount != largeHostCount-1 {
 		t.Errorf("the registration names %d hosts, expected %d", namedCount, largeHostCount-1)
 	}

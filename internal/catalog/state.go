@@ -48,8 +48,8 @@ type stateContent struct {
 	// Version counts the commands, and Epoch is its value at the last change that concerns all hosts.
 	Version uint64 `json:"version"`
 	Epoch   uint64 `json:"epoch"`
-	// IsFilling says that a host which may store unknown groups has not reported, so that no group may be created.
-	IsFilling bool `json:"filling"`
+	// IsCollectingHostReports says that a host which may store unknown groups has not reported, so that no group may be created.
+	IsCollectingHostReports bool `json:"filling"`
 	// RoundVersion is the Version at which the hosts last had to report again.
 	RoundVersion       uint64                        `json:"round"`
 	MinProtocolVersion uint64                        `json:"min_protocol"`
@@ -101,8 +101,8 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 			s.applyAction(&c, &c.Actions[i])
 		}
 	}
-	if s.IsFilling && len(listAwaitedHosts(s.Hosts)) == 0 {
-		s.IsFilling = false
+	if s.IsCollectingHostReports && len(listAwaitedHosts(s.Hosts)) == 0 {
+		s.IsCollectingHostReports = false
 		s.Epoch = s.Version
 	}
 	random := rand.New(rand.NewPCG(c.Random, s.Version))

@@ -73,7 +73,7 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 		return
 	}
 	record := s.getGroup(enrollment.Group)
-	if s.IsFilling || record.State != GroupPending || record.Generation != enrollment.Generation {
+	if s.IsCollectingHostReports || record.State != GroupPending || record.Generation != enrollment.Generation {
 		return
 	}
 	record.Enrollments = append(record.listOtherEnrollments(enrollment.Host), enrollment)
@@ -163,7 +163,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.
 		isLate := needsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
-		if isLate || s.IsFilling && record.isUnused() {
+		if isLate || s.IsCollectingHostReports && record.isUnused() {
 			record.State = GroupCreated
 			record.dropRequest()
 			s.putGroup(record)

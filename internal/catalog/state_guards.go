@@ -10,10 +10,10 @@ func (s *State) allowsAction(a *action) bool {
 	}
 	switch a.Kind {
 	case actionDecommission:
-		return !s.IsFilling // the host may have groups that nobody has reported yet
+		return !s.IsCollectingHostReports // the host may have groups that nobody has reported yet
 	case actionDestroy:
 		record := s.Groups[a.Group]
-		return record != nil && (record.State != GroupPending || !s.IsFilling)
+		return record != nil && (record.State != GroupPending || !s.IsCollectingHostReports)
 	default:
 		return true
 	}

@@ -52,8 +52,8 @@ func (s *State) setVacated(id wire.HostID, isVacated bool) {
 // lack groups, so every host must report again.
 func (s *State) beginLineage(c *command) {
 	s.Lineage = c.CatalogLineage
-	s.IsFilling = needsReconstruction(s.Lineage)
-	if !s.IsFilling {
+	s.IsCollectingHostReports = needsReconstruction(s.Lineage)
+	if !s.IsCollectingHostReports {
 		return
 	}
 	for _, id := range c.CatalogHosts {
@@ -73,7 +73,7 @@ func (s *State) beginLineage(c *command) {
 // may have moved from that directory to a host that had already reported. It also follows a host's first registration:
 // until then, that host may have served an earlier catalog to one that had reported and was emptied since.
 func (s *State) beginRound() {
-	if !s.IsFilling {
+	if !s.IsCollectingHostReports {
 		return
 	}
 	s.RoundVersion = s.Version
@@ -89,7 +89,7 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	record := s.Hosts[id]
 	isOutdated := r.Version < s.RoundVersion
 	isNewDirectory := record.SeenByLineage != s.Lineage || r.JoinedAt != record.JoinedAt
-	if isOutdated && (!s.IsFilling || !isNewDirectory || record.LostAt.IsNewerThan(r.JoinedAt)) {
+	if isOutdated && (!s.IsCollectingHostReports || !isNewDirectory || record.LostAt.IsNewerThan(r.JoinedAt)) {
 		return
 	}
 	if isNewDirectory {
@@ -109,7 +109,7 @@ func (s *State) applyRegistration(id wire.HostID, r *registration) {
 	record.State = HostActive
 	record.HostSettings = r.HostSettings
 	s.putHost(id, record)
-	if s.IsFilling {
+	if s.IsCollectingHostReports {
 		for i := range r.Named {
 			s.mergeNamedHost(&r.Named[i])
 		}

@@ -147,8 +147,8 @@ func countDestination(record HostRecord) int {
 
 // records is a copy of the state at version. Its slices ascend by id.
 type records struct {
-	version   uint64
-	isFilling bool
+	version                 uint64
+	isCollectingHostReports bool
 	// hasStrandedReplicas says that a decommissioned host is a member, through a change that was reported too late.
 	hasStrandedReplicas bool
 	hosts               []HostRecord
@@ -158,7 +158,7 @@ type records struct {
 // copyRecords takes the order of the groups from those of an earlier copy, unless there are new ones.
 func (s *State) copyRecords(earlier []*GroupRecord) records {
 	s.mutex.Lock()
-	r := records{version: s.Version, isFilling: s.IsFilling, groups: make([]*GroupRecord, 0, len(s.Groups))}
+	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports, groups: make([]*GroupRecord, 0, len(s.Groups))}
 	for _, record := range earlier {
 		if current := s.Groups[record.ID]; current != nil {
 			r.groups = append(r.groups, current)
@@ -185,6 +185,6 @@ func (r *records) needPlacement() bool {
 	isWatched := func(h HostRecord) bool {
 		return !h.IsDecommissioned && (h.IsLeaving || h.Availability != placement.Live)
 	}
-	return !r.isFilling &&
+	return !r.isCollectingHostReports &&
 		(r.hasStrandedReplicas || slices.ContainsFunc(r.groups, isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
 }

@@ -33,14 +33,14 @@ type query struct {
 
 // answer holds the requested records, and those that concern the asking host and have changed.
 type answer struct {
-	Version            uint64         `json:"version"`
-	Epoch              uint64         `json:"epoch"`
-	IsFilling          bool           `json:"filling,omitempty"`
-	MinProtocolVersion uint64         `json:"min_protocol,omitempty"`
-	KnownHosts         hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
-	Hosts              []HostRecord   `json:"hosts,omitempty"`
-	Groups             []*GroupRecord `json:"groups,omitempty"` // ascending
-	DestinationCount   int            `json:"destinations,omitempty"`
+	Version                 uint64         `json:"version"`
+	Epoch                   uint64         `json:"epoch"`
+	IsCollectingHostReports bool           `json:"filling,omitempty"`
+	MinProtocolVersion      uint64         `json:"min_protocol,omitempty"`
+	KnownHosts              hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
+	Hosts                   []HostRecord   `json:"hosts,omitempty"`
+	Groups                  []*GroupRecord `json:"groups,omitempty"` // ascending
+	DestinationCount        int            `json:"destinations,omitempty"`
 	// HasSharedHosts says that KnownHosts is in the message.
 	HasSharedHosts bool `json:"shared_hosts,omitempty"`
 }
@@ -59,7 +59,7 @@ func findGroup(records []*GroupRecord, id wire.GroupID) *GroupRecord {
 func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	a := &answer{Version: s.Version, Epoch: s.Epoch, IsFilling: s.IsFilling, MinProtocolVersion: s.MinProtocolVersion}
+	a := &answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
 	addGroups := func(ids iter.Seq[wire.GroupID], since uint64) {
 		for id := range ids {
 			if record := s.Groups[id]; record != nil && record.Version > since {
@@ -95,7 +95,7 @@ func (s *State) addHosts(a *answer, host wire.HostID, q *query) {
 		a.KnownHosts = s.hostSet
 		ids = append(ids, selectContacts(s.hostIDs, host)...)
 	}
-	needsAll := s.IsFilling && q.Since == 0 // the host names only those that the fill lacks
+	needsAll := s.IsCollectingHostReports && q.Since == 0 // the host names only those that the fill lacks
 	if needsAll || q.AllHosts || s.broadcastVersion > q.HostsSince {
 		for id, record := range s.Hosts {
 			if needsAll || q.AllHosts && s.hostVersions[id] > q.AllHostsSince || record.BroadcastVersion > q.HostsSince {

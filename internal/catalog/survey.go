@@ -12,8 +12,8 @@ import (
 // surveyRequest asks a host, without the catalog, what it knows about the cluster.
 type surveyRequest struct {
 	ID uint64 `json:"id"`
-	// Census asks what the host stores.
-	Census *censusRequest `json:"census,omitempty"`
+	// Inventory asks what the host stores.
+	Inventory *inventoryRequest `json:"census,omitempty"`
 	// IsForInit asks an uninitialized host to prepare a replica of the catalog.
 	IsForInit bool `json:"for_init,omitempty"`
 	// CoordinatorID is the id of the asker's replica of the catalog, while that is empty.
@@ -33,17 +33,17 @@ type surveyRequest struct {
 	Swap *swapRequest `json:"swap,omitempty"`
 	// IsForPin asks for surveyAnswer.SeenPlacement.
 	IsForPin bool `json:"for_pin,omitempty"`
-	// NewsSince asks for the news after that epoch.
-	NewsSince *uint64 `json:"news_since,omitempty"`
+	// DeltaSince asks for the catalog delta after that epoch.
+	DeltaSince *uint64 `json:"news_since,omitempty"`
 	// isInvitation is sent as wire.CatalogMessage.IsConfirmed.
 	isInvitation bool
 }
 
 type surveyAnswer struct {
 	ID uint64 `json:"id"`
-	// Rules is absent from the answer of a release that ignores a census.
-	Rules  uint64        `json:"rules,omitempty"`
-	Census *censusAnswer `json:"census,omitempty"`
+	// Rules is absent from the answer of a release that ignores an inventory.
+	Rules     uint64           `json:"rules,omitempty"`
+	Inventory *inventoryAnswer `json:"census,omitempty"`
 	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.
 	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
@@ -63,7 +63,7 @@ type surveyAnswer struct {
 	// CoordinatorID is that of the only replica that may name EmptyID in a first entry.
 	CoordinatorID wire.ReplicaID `json:"coordinator,omitempty"`
 	HasDiskFault  bool           `json:"disk_fault,omitempty"`
-	News          *news          `json:"news,omitempty"`
+	CatalogDelta  *catalogDelta  `json:"news,omitempty"`
 	Search        *searchAnswer  `json:"search,omitempty"`
 }
 
@@ -76,9 +76,9 @@ type contact struct {
 	refusal                string // of the last failed handshake
 	addressRequestedAt     time.Duration
 	isNew                  bool // see message.IsNew
-	// census is the latest answer to a census, and censusID the id of its request.
-	census   *censusAnswer
-	censusID uint64
+	// inventory is the latest answer to an inventory, and inventoryID the id of its request.
+	inventory   *inventoryAnswer
+	inventoryID uint64
 	// searches holds the latest answer about each search that the host has been asked for, by id.
 	searches map[uint64]receivedSearch
 	// witnessedID is the id of the latest probeRequest whose witness has found this host running.
@@ -138,7 +138,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.heardAt = a.now
 	c.refusal = ""
 	if m.SurveyAnswer != nil {
-		a.storeCensusAnswer(c, m.SurveyAnswer)
+		a.storeInventoryAnswer(c, m.SurveyAnswer)
 		a.storeRestoreComparison(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
 		if m.SurveyAnswer.SeenPlacement.IsNewerThan(a.surveys.seenPlacement) {
@@ -151,7 +151,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.ID > c.answer.ID && answer.ID <= a.surveys.lastID {
 		c.answer = *answer
-		c.answer.News = nil
+		c.answer.CatalogDelta = nil
 	}
 }
 
@@ -209,10 +209,10 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	if request.IsForPin {
 		m.SurveyAnswer.SeenPlacement = a.stored.SeenPlacement
 	}
-	if request.Census != nil {
-		a.answerCensus(m, request.Census)
-		if request.Census.IsForRebuild {
-			a.announceRebuilds(m.SurveyAnswer.Census, from)
+	if request.Inventory != nil {
+		a.answerInventory(m, request.Inventory)
+		if request.Inventory.IsForRebuild {
+			a.announceRebuilds(m.SurveyAnswer.Inventory, from)
 		}
 	}
 	if request.IsForInit && !a.isInitialized() && a.host.IsVerified {
@@ -229,8 +229,8 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()
 	}
 	m.SurveyAnswer.Search = a.answerSearch(request.Search)
-	if request.NewsSince != nil {
-		m.SurveyAnswer.News = a.buildNews(*request.NewsSince)
+	if request.DeltaSince != nil {
+		m.SurveyAnswer.CatalogDelta = a.buildCatalogDelta(*request.DeltaSince)
 	}
 	a.addAddresses(m, []wire.HostID{request.AddressOf})
 	a.send(from, m)

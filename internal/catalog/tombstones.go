@@ -37,7 +37,7 @@ func (a *Agent) maintainDestruction(r *replica) {
 	case record.State != GroupCreated || !summary.IsDestroyed:
 	case record.Lineage != 0:
 		a.environment.PostEvent(loop.SetDestroyed{ID: r.id})
-	case summary.IsTombstone && !a.client.isFilling && (r.destruction == nil || r.destruction.isDone):
+	case summary.IsTombstone && !a.client.isCollectingHostReports && (r.destruction == nil || r.destruction.isDone):
 		r.destruction = a.startAction(record.buildAction(actionDestroy))
 		r.destruction.isRoutine = true
 	}

@@ -139,7 +139,7 @@ func (a *Agent) sendToHosts(messages map[wire.HostID]*message) {
 	}
 }
 
-// sendNotices tells hosts that the catalog has news for them.
+// sendNotices tells hosts that the catalog has catalog delta for them.
 func (a *Agent) sendNotices(hosts []wire.HostID) {
 	messages := map[wire.HostID]*message{}
 	for _, host := range hosts {

@@ -109,7 +109,7 @@ func (e *Engine) runLoop() {
 	var timerDeadline time.Duration
 	for isOpen := true; isOpen; {
 		var input *loop.Input
-		input, isOpen = e.inbox.take(e.round.planStep)
+		input, isOpen = e.inbox.takeInput(e.round.planStep)
 		now := e.inbox.takenAt
 		e.limitSubmissions(now, input, isOpen)
 		e.runPass(now, input)
@@ -152,7 +152,7 @@ func (e *Engine) runSteps(now time.Duration, input *loop.Input) loop.Demand {
 	for {
 		part := takeStepInput(&remaining)
 		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
-		part.Holds, part.SavesPackets = input.Holds, e.round.savesPackets()
+		part.Holds, part.DisableEarlyCommit = input.Holds, e.round.disablesEarlyCommit()
 		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.isTimed()
 		output := e.loop.Step(now, &part)
 		if e.dispatch(output); isLast {

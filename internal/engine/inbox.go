@@ -66,9 +66,9 @@ func (b *inbox) close() {
 	b.signalAndUnlock()
 }
 
-// take waits for input and returns it. The result is valid until the next call, and is the last if isOpen is false.
+// takeInput waits for input and returns it. The result is valid until the next call, and is the last if isOpen is false.
 // Submissions stay in the inbox while planStep holds the frames that would carry them.
-func (b *inbox) take(planStep func(time.Duration, []loop.Event) loop.Holds) (input *loop.Input, isOpen bool) {
+func (b *inbox) takeInput(planStep func(time.Duration, []loop.Event) loop.Holds) (input *loop.Input, isOpen bool) {
 	spare := &b.buffers[0]
 	if b.filling == spare {
 		spare = &b.buffers[1]

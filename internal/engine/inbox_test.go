@@ -24,13 +24,13 @@ func TestFullInboxBlocksEntriesButNotControlFrames(t *testing.T) {
 		go b.postFrame(2, wire.LaneControl, heartbeat)
 		synctest.Wait()
 		clear(heartbeat)
-		if input, _ := b.take(holdNothing); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
+		if input, _ := b.takeInput(holdNothing); len(input.Frames) != 2 || string(input.Frames[1].Data) != "heartbeat" {
 			t.Errorf("the first input has %d frames, expected the large one and a copy of the heartbeat",
 				len(input.Frames))
 		}
 		synctest.Wait()
 		b.close()
-		if input, isOpen := b.take(holdNothing); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
+		if input, isOpen := b.takeInput(holdNothing); isOpen || len(input.Frames) != 1 || string(input.Frames[0].Data) != "entries" {
 			t.Errorf("the last input is %+v, and isOpen is %t", input, isOpen)
 		}
 	})
@@ -57,7 +57,7 @@ func checkRelease(t *testing.T, release func(b *inbox)) {
 	e.inbox.getTime = e.GetTime
 	e.watchdog = deadline.NewWatchdog(time.Second, e.GetTime)
 	e.inbox.wakeLoop()
-	e.inbox.take(holdFrames)
+	e.inbox.takeInput(holdFrames)
 	var expected []loop.Submission
 	for range 3 {
 		submission := loop.Submission{Request: &request.Request{StartedAt: e.GetTime()}}
@@ -67,7 +67,7 @@ func checkRelease(t *testing.T, release func(b *inbox)) {
 			t.Fatal("a held submission has woken the loop")
 		}
 		e.inbox.postFrame(2, wire.LaneData, []byte("entries"))
-		if input, _ := e.inbox.take(holdFrames); len(input.Frames) != 1 || len(input.Submissions) != 0 {
+		if input, _ := e.inbox.takeInput(holdFrames); len(input.Frames) != 1 || len(input.Submissions) != 0 {
 			t.Fatalf("the input during the hold is %+v, expected only the frame", input)
 		}
 	}
@@ -78,7 +78,7 @@ func checkRelease(t *testing.T, release func(b *inbox)) {
 	if e.inbox.isClosed {
 		planStep = holdFrames // the last step must ignore it
 	}
-	if input, _ := e.inbox.take(planStep); !slices.Equal(input.Submissions, expected) || input.Holds != (loop.Holds{}) {
+	if input, _ := e.inbox.takeInput(planStep); !slices.Equal(input.Submissions, expected) || input.Holds != (loop.Holds{}) {
 		t.Errorf("the released input is %+v, expected the submissions %v", input, expected)
 	}
 }

@@ -41,9 +41,9 @@ func (r *round) isTimed() bool { return r.interval >= hold.TimerResolution }
 // distantRoundCost is more than a round costs within a site.
 const distantRoundCost = 2 * hold.MaxInterval
 
-// savesPackets reports whether the host serves a lone call among nearby peers. The copies of the acknowledgements would
+// disablesEarlyCommit reports whether the host serves a lone call among nearby peers. The copies of the acknowledgements would
 // then share no frame, and add a quarter to its packets.
-func (r *round) savesPackets() bool { return r.interval == 0 && r.roundCost < distantRoundCost }
+func (r *round) disablesEarlyCommit() bool { return r.interval == 0 && r.roundCost < distantRoundCost }
 
 func (r *round) recordWrite() { r.hasWritten, r.isWriting = true, true }
 

@@ -95,14 +95,14 @@ func TestCheapRoundWaitsOnlyForItsWrite(t *testing.T) {
 	})
 }
 
-func TestOnlyALoneCallAmongNearbyPeersSavesPackets(t *testing.T) {
+func TestOnlyASingleCallAmongNearbyPeersDisablesEarlyCommit(t *testing.T) {
 	for demand, expected := range map[loop.Demand]bool{
 		{CallCount: 1, RoundCost: time.Millisecond}:      true,
 		{CallCount: 2, RoundCost: time.Millisecond}:      false,
 		{CallCount: 1, RoundCost: 10 * time.Millisecond}: false,
 	} {
 		r := round{hasWritten: true}
-		if r.finishSend(demand); r.savesPackets() != expected {
+		if r.finishSend(demand); r.disablesEarlyCommit() != expected {
 			t.Errorf("after %+v, savesPackets is %t", demand, !expected)
 		}
 	}

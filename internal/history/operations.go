@@ -99,10 +99,10 @@ func appendToUnion(intervals []Interval, added Interval) []Interval {
 // checkRecovery checks the commit gaps after the last fault, or in the whole run if it had no fault.
 func (g *groupChecker) checkRecovery() {
 	g.operations = newOperations(g.requests)
-	calmStart := max(g.options.Start, g.options.LastFaultEnd)
+	faultFreeStart := max(g.options.Start, g.options.LastFaultEnd)
 	var longest Interval
 	for gap := range g.operations.IterateCommitGaps() {
-		if gap.Start = max(gap.Start, calmStart); gap.Duration() > longest.Duration() {
+		if gap.Start = max(gap.Start, faultFreeStart); gap.Duration() > longest.Duration() {
 			longest = gap
 		}
 	}
@@ -112,10 +112,10 @@ func (g *groupChecker) checkRecovery() {
 	commits := g.operations.commits
 	if longest.Duration() > RecoveryLimit {
 		g.addViolation(RuleRecovery, 0, "a write was waiting and none committed from %s to %s, with no fault after %s",
-			g.formatTime(longest.Start), g.formatTime(longest.End), g.formatTime(calmStart))
-	} else if len(commits) == 0 || commits[len(commits)-1] < calmStart {
+			g.formatTime(longest.Start), g.formatTime(longest.End), g.formatTime(faultFreeStart))
+	} else if len(commits) == 0 || commits[len(commits)-1] < faultFreeStart {
 		g.findings.AddUnverified(RuleRecovery, 1, "group %d: no write committed after %s, and none waited for %v",
-			g.summary.Group, g.formatTime(calmStart), RecoveryLimit)
+			g.summary.Group, g.formatTime(faultFreeStart), RecoveryLimit)
 		return
 	}
 	g.findings[RuleRecovery].Checked++

@@ -34,7 +34,7 @@ func (h *Host) FindAddress(ctx context.Context, id wire.HostID) bool {
 	return h.Registry.HasAddress(id)
 }
 
-// synchronizeCatalog fetches the catalog's news and the records of hosts, or gives up after one election timeout.
+// synchronizeCatalog fetches the catalog's catalog delta and the records of hosts, or gives up after one election timeout.
 func (h *Host) synchronizeCatalog(ctx context.Context, hosts ...wire.HostID) {
 	ctx, cancel := context.WithTimeout(ctx, h.config.ElectionTimeout)
 	defer cancel()

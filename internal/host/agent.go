@@ -21,7 +21,7 @@ func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
 		IsOwnAddress: h.config.isOwnAddress,
-		OnChange:     h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchGreetings: h.fetchGreetings,
+		OnChange:     h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchHandshakeInfos: h.fetchHandshakeInfos,
 		OnDuplicateID: func(err error) { h.config.Logger.Error("another process has this host's id", "error", err) },
 		OnJoinFromNewAddress: func() {
 			<-h.duplicateCheck.engineStarted

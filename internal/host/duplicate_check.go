@@ -32,8 +32,8 @@ func (h *Host) getAdmissionDelay() time.Duration {
 	return 0
 }
 
-// fetchGreetings implements catalog.RegistryConfig.FetchGreetings.
-func (h *Host) fetchGreetings(peer wire.HostID, addresses []string, greeting []byte) [][]byte {
+// fetchHandshakeInfos implements catalog.RegistryConfig.FetchHandshakeInfos.
+func (h *Host) fetchHandshakeInfos(peer wire.HostID, addresses []string, handshakeInfo []byte) [][]byte {
 	ctx, cancel := context.WithTimeout(context.Background(), h.config.getDuplicateCheckTimeout())
 	defer cancel()
 	select {
@@ -45,9 +45,9 @@ func (h *Host) fetchGreetings(peer wire.HostID, addresses []string, greeting []b
 	var dials sync.WaitGroup
 	for i, address := range addresses {
 		dials.Go(func() {
-			key := fmt.Sprint(peer, " ", address, " ", string(greeting))
+			key := fmt.Sprint(peer, " ", address, " ", string(handshakeInfo))
 			result := h.duplicateCheck.dials.DoChan(key, func() (any, error) {
-				return h.Engine.Transport.FetchGreeting(ctx, peer, address, greeting)
+				return h.Engine.Transport.FetchHandshakeInfo(ctx, peer, address, handshakeInfo)
 			})
 			select {
 			case answer := <-result:

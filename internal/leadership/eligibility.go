@@ -37,8 +37,8 @@ type ReplicaFaults struct {
 	HasApplyFault bool
 	// HasJobFault says that a leader job is stuck or keeps failing.
 	HasJobFault bool
-	// HasSupplyFault says that the replica keeps failing to read or to create what a follower needs to catch up.
-	HasSupplyFault bool
+	// HasCatchUpFault says that the replica keeps failing to read or to create what a follower needs to catch up.
+	HasCatchUpFault bool
 }
 
 // Facts is the input of Evaluate. The zero value is a healthy voter on a healthy host.
@@ -82,7 +82,7 @@ func Evaluate(facts *Facts) Eligibility {
 	case facts.HasJobFault:
 		eligibility.Level = LevelDeferred
 		eligibility.Reason = "a leader job is stuck or keeps failing"
-	case facts.HasSupplyFault:
+	case facts.HasCatchUpFault:
 		eligibility.Level = LevelDeferred
 		eligibility.Reason = "it cannot supply the entries or the snapshot that a follower needs"
 	default:

@@ -29,8 +29,8 @@ type disk struct {
 	// isWriteRequested comes from RequestWrite.
 	isWriteRequested bool
 
-	shortage shortage
-	staging  staging
+	diskFullState diskFullState
+	staging       staging
 
 	err error // set while writes fail or stall
 }
@@ -131,7 +131,7 @@ func (l *Loop) startWrite() {
 	d.isWriting = true
 	d.startedAt = l.environment.Now
 	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
-	canWithdraw := l.environment.Space.IsLimited && !isAtomic && d.startedAt >= d.shortage.withdrawnUntil
+	canWithdraw := l.environment.Space.IsLimited && !isAtomic && d.startedAt >= d.diskFullState.withdrawnUntil
 	l.output.Write = Write{Number: d.number, Batch: &d.batch, canWithdraw: canWithdraw}
 }
 

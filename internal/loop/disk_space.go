@@ -15,11 +15,11 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	space := &l.environment.Space
 	space.IsLimited = event.CapacityBytes > 0
 	space.AvailableBytes = l.discountTrials(&event)
-	l.disk.shortage.reserveBytes = event.ReserveBytes
-	if l.environment.Now < l.disk.shortage.withdrawnUntil {
+	l.disk.diskFullState.reserveBytes = event.ReserveBytes
+	if l.environment.Now < l.disk.diskFullState.withdrawnUntil {
 		space.AvailableBytes = min(space.AvailableBytes, -event.ReserveBytes)
 	}
-	space.OverdraftBytes = event.OverdraftBytes
+	space.FollowerOvercommitBytes = event.FollowerOvercommitBytes
 	space.HeadroomBytes = event.HeadroomBytes
 	if event.IsScarce && !space.IsScarce {
 		l.endIdleness() // idle groups give up their retained log too

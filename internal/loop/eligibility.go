@@ -23,11 +23,11 @@ func (l *Loop) updateFaults(r *replica) {
 		a.lagIndex = r.raft.GetCommit()
 		a.lagSince = l.getRunningTime()
 	}
-	l.expireSupplyFailures(r)
+	l.expireCatchUpFailures(r)
 	r.raft.SetFaults(leadership.ReplicaFaults{
-		HasSupplyFault: l.getSupplyError(r) != nil,
-		HasApplyFault:  l.getApplyError(r) != nil,
-		HasJobFault:    r.group.JobsFaulty.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load(),
+		HasCatchUpFault: l.getCatchUpError(r) != nil,
+		HasApplyFault:   l.getApplyError(r) != nil,
+		HasJobFault:     r.group.JobsFaulty.Load() || int64(e.Now) < r.group.JobsFailingUntil.Load(),
 	})
 	l.logHandoverReason(r)
 }
@@ -69,7 +69,7 @@ func (l *Loop) getEligibilityError(r *replica) error {
 	case r.group.JobsFaulty.Load():
 		return errJobStuck
 	}
-	return l.getSupplyError(r)
+	return l.getCatchUpError(r)
 }
 
 func (l *Loop) getRunningTime() time.Duration { return l.monitor.GetRunningTime(l.environment.Now) }

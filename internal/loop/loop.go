@@ -102,8 +102,8 @@ type Input struct {
 	Frames      []Frame
 	Submissions []Submission
 	Holds       Holds
-	// SavesPackets is that of raft.Environment.
-	SavesPackets bool
+	// DisableEarlyCommit is that of raft.Environment.
+	DisableEarlyCommit bool
 }
 
 // Output is the work that a step has made due. It is valid until the next step, except for Write and Tasks, which are
@@ -219,7 +219,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.beginStep(now)
 	l.setHolds(input.Holds)
-	l.environment.SavesPackets = input.SavesPackets
+	l.environment.DisableEarlyCommit = input.DisableEarlyCommit
 	for _, event := range input.Events {
 		event.handle(l)
 	}

@@ -39,15 +39,15 @@ type snapshots struct {
 	compactIndex, compactAppendedBytes uint64
 	compactAt                          time.Duration
 	// servedAt is the last time that a peer fetched a chunk.
-	servedAt       time.Duration
-	supplyFailures supplyFailures
+	servedAt        time.Duration
+	catchUpFailures catchUpFailures
 	// stream describes the log, so it outlives a run of the replica and ends with the log's deletion.
 	stream streamRetention
 }
 
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
-	return s.compactIndex != 0 || s.isRequested || s.isDamaged || now < s.retryAt || s.supplyFailures.err != nil
+	return s.compactIndex != 0 || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil
 }
 
 type saveScheduler struct {
@@ -208,7 +208,7 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 			})
 			r.snapshots.retryAt = l.environment.Now + l.environment.ElectionTimeout
 			if r.raft.IsLeader() && (r.snapshots.isDamaged || r.raft.IsSnapshotNeeded() && !l.isSnapshotInUse(r)) {
-				l.recordSupplyFailure(r, work.Err)
+				l.recordCatchUpFailure(r, work.Err)
 			}
 			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index,
 				work.Err))

@@ -109,7 +109,7 @@ func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
 	}
 	spareBytes := space.AvailableBytes - space.HeadroomBytes
 	if l.hasNoHeadroom() && r.raft.IsVoter() {
-		spareBytes = space.AvailableBytes + space.OverdraftBytes
+		spareBytes = space.AvailableBytes + space.FollowerOvercommitBytes
 	}
 	if growthBytes > spareBytes {
 		return false

@@ -50,7 +50,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 
 func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkRequest) {
 	current := r.raft.GetSnapshot()
-	if m.Index != current.Position.Index || !r.raft.CanSupplySnapshot() || m.Offset > current.Size {
+	if m.Index != current.Position.Index || !r.raft.CanSendSnapshot() || m.Offset > current.Size {
 		raft.SendTo(&r.raft, from, 0, wire.LaneBulk, wire.Chunk{Index: m.Index, Offset: m.Offset, Missing: true})
 		return
 	}
@@ -76,6 +76,6 @@ func (l *Loop) handleChunkRead(work *task.ReadChunk) {
 	case isDamage(work.Err):
 		l.handleDamage(r, work.Err)
 	default:
-		l.recordSupplyFailure(r, work.Err)
+		l.recordCatchUpFailure(r, work.Err)
 	}
 }

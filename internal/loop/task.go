@@ -131,7 +131,7 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 			r.raft.Abstain()
 		}
 	} else if isAwaited && work.Err != nil && !errors.Is(work.Err, wal.ErrUnavailable) {
-		l.recordSupplyFailure(r, work.Err)
+		l.recordCatchUpFailure(r, work.Err)
 	}
 }
 

@@ -11,7 +11,7 @@ const (
 	peerLoadLifetime = timing.ET / 2
 	// pauseThreshold is the gap between two steps that shows a paused process. It exceeds the longest tick interval.
 	pauseThreshold = timing.ET / 2
-	// stampComparisonInterval bounds the rate at which a host fetches the catalog's news from its peers.
+	// stampComparisonInterval bounds the rate at which a host fetches the catalog's catalog delta from its peers.
 	stampComparisonInterval = timing.ET / 2
 	// compactionDelay makes entries outlive every call that may wait for them.
 	compactionDelay = 2 * timing.ET

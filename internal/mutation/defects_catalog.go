@@ -29,7 +29,7 @@ var catalogDefects = []defect{
 	{"incarnation binds from a candidate", "peer/incarnation.go", "envelope.Kind == wire.KindHeartbeat", "true"},
 	{"incarnation binds from any agent", "loop/observation.go", "if m.IsConfirmed {", "if true {"},
 	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "if isRunning &&", "if false && isRunning &&"},
-	{"handshake ignores the incarnation", "catalog/registry_greeting.go", "g.Incarnation != r.incarnation", "false"},
+	{"handshake ignores the incarnation", "catalog/registry_handshake.go", "g.Incarnation != r.incarnation", "false"},
 	{
 		"uninitialized host keeps its ids", "loop/identity.go",
 		"stored.State.Incarnation == 0 && r.id != wire.CatalogGroup", "false",
@@ -79,13 +79,13 @@ var catalogDefects = []defect{
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},
 
 	// The fill.
-	{"new catalog is not filled", "catalog/state_hosts.go", "s.IsFilling = needsReconstruction(s.Lineage)", ""},
+	{"new catalog is not filled", "catalog/state_hosts.go", "s.IsCollectingHostReports = needsReconstruction(s.Lineage)", ""},
 	{
 		"lost host starts no round", "catalog/state_hosts.go",
 		"s.putHost(id, record)\n\ts.beginRound()", "s.putHost(id, record)",
 	},
 	{"declaration covers a later directory", "catalog/state.go", "s.Hosts[a.Host].Version == a.Generation", "true"},
-	{"lost host is accepted", "catalog/registry_greeting.go", "!g.IsNew &&", "false &&"},
+	{"lost host is accepted", "catalog/registry_handshake.go", "!g.IsNew &&", "false &&"},
 	{"report precedes the durable binding", "catalog/uplink.go", " && a.host.DurableRevision >= c.requiredRevision", ""},
 	{
 		"host returns to a lesser catalog", "catalog/agent.go",
@@ -97,7 +97,7 @@ var catalogDefects = []defect{
 	{"report omits the memberships", "catalog/client_hosts.go", "a.listKnownHosts()", "a.registry.ListContacts()"},
 	{"report omits the previous members", "catalog/agent.go", "a.rememberHosts(members.ListHosts())", ""},
 	{"report omits the host table", "catalog/client_hosts.go", "a.rememberHostSet(received.KnownHosts)", ""},
-	{"census omits its replica's table", "catalog/census.go", "a.rememberHosts(a.server.state.listHosts())", ""},
+	{"inventory omits its replica's table", "catalog/inventory.go", "a.rememberHosts(a.server.state.listHosts())", ""},
 	{"report omits all earlier catalogs", "catalog/client_hosts.go", "if host != a.self", "if false"},
 	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},
 

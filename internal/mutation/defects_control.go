@@ -2,7 +2,7 @@ package main
 
 var controlDefects = []defect{
 	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
-	{"lost host founds the rebuilt catalog", "catalog/rebuild.go", "answers[founder] == nil || ", ""},
+	{"lost host founds the rebuilt catalog", "catalog/rebuild.go", "answers[bootstrapHost] == nil || ", ""},
 	{"forwarder accepts any caller", "catalog/callers.go", " && m.Depth > len(a.listOwnForwarders())", ""},
 	{"forwarder accepts a lower id", "catalog/callers.go", "from > a.self && ", ""},
 	{"forwarded request of an excluded host is served", "catalog/callers.go", "r.Host != c.host &&", "false &&"},
@@ -14,8 +14,8 @@ var controlDefects = []defect{
 	{"report of silent hosts stays at the previous server", "catalog/poll.go", "len(p.sent.Silent) > 0", "false"},
 	{"listing misses a change of availability", "catalog/state_placement.go", "s.storeHost(id, record)", "s.Hosts[id] = record"},
 	{"forwarded answer loses the known hosts", "catalog/message.go", "m.KnownHosts, false", "nil, false"},
-	{"news hides a destroyed group", "catalog/news.go", "a.replicas.byID[id] != nil", "id == 0"},
+	{"catalog delta hides a destroyed group", "catalog/catalog_delta.go", "a.replicas.byID[id] != nil", "id == 0"},
 	{"catalog replica is deleted before the rollback check", "catalog/catalog_replica.go", "if a.host.IsVerified {", "if true {"},
-	{"news covers changes from before a restart", "catalog/news.go", " || since < c.newsLog.since", ""},
+	{"catalog delta covers changes from before a restart", "catalog/catalog_delta.go", " || since < c.catalogDeltaLog.since", ""},
 	{"host is dead without a recent probe", "catalog/placement_monitor.go", " && h.streakCount > silentProbeCount", ""},
 }

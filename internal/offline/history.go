@@ -140,8 +140,8 @@ func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOut
 		return false, nil
 	}
 	for _, other := range replicas {
-		isRival := other.Lineage != r.Lineage && r.isOfSameGroup(other) && !wire.IsLaterLineage(other.Lineage, r.Lineage)
-		if !isRival || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
+		isConflicting := other.Lineage != r.Lineage && r.isOfSameGroup(other) && !wire.IsLaterLineage(other.Lineage, r.Lineage)
+		if !isConflicting || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
 			continue
 		}
 		if other.hasCommittedEntriesOf(r.Replica, recovered) && (!other.DatabaseLost || r.DatabaseLost) {

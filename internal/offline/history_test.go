@@ -57,7 +57,7 @@ func TestAdjacentCountersAloneSupersedeNoReplica(t *testing.T) {
 }
 
 // An earlier release has recovered the group on host 2, so the lineages have equal counters and different origins.
-func TestRivalOfARecoveryByAnEarlierReleaseIsRefused(t *testing.T) {
+func TestConflictWithARecoveryByAnEarlierReleaseIsRefused(t *testing.T) {
 	first, served := wire.Position{Index: 1, Term: 1}, wire.Position{Index: 10, Term: 1 << 50}
 	for name, termStarts := range map[string][2][]wire.Position{
 		"unserved promotion and compacted log": {{first, {Index: 20, Term: 1 << 51}}, {served}},

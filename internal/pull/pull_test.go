@@ -113,7 +113,7 @@ func TestReaderGetsTheProducersError(t *testing.T) {
 func TestBothEndsGiveUpOnACutLink(t *testing.T) {
 	var messageCount atomic.Int64
 	runLink(t, newContent(), nil, func([]byte) bool { return messageCount.Add(1) < 5 }, func(link *testLink) {
-		if _, err := link.readStream(0); !errors.Is(err, ErrSilent) {
+		if _, err := link.readStream(0); !errors.Is(err, ErrSourceTimeout) {
 			t.Errorf("the error is %v, expected ErrSilent", err)
 		}
 	})

@@ -11,8 +11,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// ErrSilent says that a source has sent nothing for Config.Timeout.
-var ErrSilent = errors.New("it does not answer")
+// ErrSourceTimeout says that a source has sent nothing for Config.Timeout.
+var ErrSourceTimeout = errors.New("the source sent no chunk before the timeout")
 
 // reader is the consuming end of a stream.
 type reader struct {
@@ -66,7 +66,7 @@ func (r *reader) pollSource() {
 		}
 		s.mutex.Lock()
 		if r.silentPollCount++; r.silentPollCount >= pollsPerTimeout {
-			r.cancel(ErrSilent)
+			r.cancel(ErrSourceTimeout)
 		}
 		if isOpen = r.ctx.Err() == nil; isOpen {
 			r.sendProgress(kindPoll)

@@ -144,7 +144,7 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	}
 	for i := range b.records {
 		record := &b.records[i]
-		if hot := &x.hotStates[record.slot]; canRetain && hot.accepts(from, record) {
+		if hot := &x.hotStates[record.slot]; canRetain && hot.canDeferRecord(from, record) {
 			hot.deferRecord(b, record)
 		} else if hot.replica != nil {
 			e.Space.AwaitsResults = record.hasOwnEntry()
@@ -172,7 +172,7 @@ func appendOwnEntries(own []OwnEntry, entries []wire.Entry, boot wire.BootID) []
 // canRetain reports whether memory and disk space are so plentiful that size bytes need no check for each group.
 func (e *Environment) canRetain(size int) bool {
 	hasMemory := e.receiver.retainedBytes+size <= e.Limits.MemoryBytes/8
-	return hasMemory && e.hasSpaceFor(int64(size)+2*e.Space.OverdraftBytes)
+	return hasMemory && e.hasSpaceFor(int64(size)+2*e.Space.FollowerOvercommitBytes)
 }
 
 // decodeRecord returns a record that is valid until the next call.

@@ -11,9 +11,9 @@ import (
 type DiskSpace struct {
 	// IsLimited says that the size of the volume is known. IsFull says that the host refuses commands.
 	IsLimited, IsFull bool
-	// AvailableBytes is the space for commands, and may be negative. A follower may exceed it by OverdraftBytes to
+	// AvailableBytes is the space for commands, and may be negative. A follower may exceed it by FollowerOvercommitBytes to
 	// store the last entries of a leader that refuses commands, or to learn the results of its own proposals.
-	AvailableBytes, OverdraftBytes int64
+	AvailableBytes, FollowerOvercommitBytes int64
 	// HeadroomBytes and IsScarce are those of task.SpaceReport.
 	HeadroomBytes int64
 	IsScarce      bool
@@ -132,7 +132,7 @@ func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 	}
 	// A term's first entry and a membership change commit only after the commands that precede them.
 	isNeeded := m.RefusesCommands || e.Space.AwaitsResults
-	return e.requireSpace(size) || isNeeded && e.hasSpaceFor(int64(size)-e.Space.OverdraftBytes)
+	return e.requireSpace(size) || isNeeded && e.hasSpaceFor(int64(size)-e.Space.FollowerOvercommitBytes)
 }
 
 // LacksSpaceFor reports whether this host could not store an entry of kind, and so could not see it committed.

@@ -43,8 +43,8 @@ type Environment struct {
 	// IsUpgradeFinalized says that every peer speaks protocol version 5.
 	IsUpgradeFinalized bool
 
-	// SavesPackets says that a packet now costs more than a message delay, so that no origins are announced.
-	SavesPackets bool
+	// DisableEarlyCommit says that a packet now costs more than a message delay, so that no origins are announced.
+	DisableEarlyCommit bool
 	// Now is the monotonic time of the current loop step.
 	Now time.Duration
 	// ResumeAt suspends timeouts after a process pause, until the sockets have been read.

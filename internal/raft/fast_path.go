@@ -42,7 +42,7 @@ type BypassedRecord struct {
 	ReleasedCount *atomic.Int32
 }
 
-func (h *hotState) accepts(from *Link, record *receivedRecord) bool {
+func (h *hotState) canDeferRecord(from *Link, record *receivedRecord) bool {
 	return h.leader == from && h.term == record.term && h.last+1 == record.first
 }
 

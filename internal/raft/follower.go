@@ -35,9 +35,9 @@ type following struct {
 	lagIndex    uint64
 	lagSince    time.Duration
 
-	challenger *Link               // the last host that got a pre-vote against the leader
-	lineage    uint64              // of the leader with leaderID
-	offer      *wire.SnapshotOffer // the latest one that the loop was asked to fetch
+	earlyCandidate *Link               // the last host that got a pre-vote against the leader
+	lineage        uint64              // of the leader with leaderID
+	offer          *wire.SnapshotOffer // the latest one that the loop was asked to fetch
 }
 
 // acceptLeader reports whether a message comes from the leader of the current or a later term, and follows it if so.
@@ -70,7 +70,7 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		r.timer = electionTimer{}
 		r.setRemoved(false)
 		if from.Suspected {
-			r.scheduleChallenge()
+			r.scheduleEarlyPreVote()
 		}
 	}
 	f.leaderID = envelope.From

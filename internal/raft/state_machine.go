@@ -19,11 +19,11 @@ func (r *Replica) prepareOffer() bool {
 	if r.snapshot.IsCheckpoint {
 		r.snapshotRequested = true
 	}
-	return r.CanSupplySnapshot() && (r.offers.withheldIndex == 0 || r.snapshot.Position.Index < r.offers.withheldIndex)
+	return r.CanSendSnapshot() && (r.offers.withheldIndex == 0 || r.snapshot.Position.Index < r.offers.withheldIndex)
 }
 
-// CanSupplySnapshot reports whether another replica may restore the stored snapshot.
-func (r *Replica) CanSupplySnapshot() bool { return r.snapshot.HasState() && !r.state.Diverged }
+// CanSendSnapshot reports whether another replica may restore the stored snapshot.
+func (r *Replica) CanSendSnapshot() bool { return r.snapshot.HasState() && !r.state.Diverged }
 
 // WithholdSnapshots stops the offers of snapshots at or after index. Zero lifts the restriction.
 func (r *Replica) WithholdSnapshots(index uint64) { r.offers.withheldIndex = index }

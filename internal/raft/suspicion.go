@@ -23,7 +23,7 @@ func (r *Replica) HandleSuspicion(link *Link) bool {
 	case r.following.leader != link:
 		return false
 	case link.Suspected:
-		r.scheduleChallenge()
+		r.scheduleEarlyPreVote()
 		r.reconsiderPreVote()
 	default:
 		r.campaign = nil
@@ -101,9 +101,9 @@ func (r *Replica) resignToFollowers() {
 	r.timer.resignedUntil = r.timer.deadline
 }
 
-// scheduleChallenge queries the members while it waits for its turn. That makes them probe the leader, whose silence
+// scheduleEarlyPreVote queries the members while it waits for its turn. That makes them probe the leader, whose silence
 // they cannot notice unless something waits for it.
-func (r *Replica) scheduleChallenge() {
+func (r *Replica) scheduleEarlyPreVote() {
 	stagger := r.computeStagger()
 	r.timer.deadline = r.environment.Now + stagger
 	if stagger > 0 {
@@ -111,9 +111,9 @@ func (r *Replica) scheduleChallenge() {
 	}
 }
 
-// challengeLeader asks for pre-votes against a suspected leader. Each attempt is a new campaign, so that the grants
+// startEarlyPreVote asks for pre-votes against a suspected leader. Each attempt is a new campaign, so that the grants
 // which elect a leader were all given at about the same time.
-func (r *Replica) challengeLeader() {
+func (r *Replica) startEarlyPreVote() {
 	e := r.environment
 	r.campaign = nil
 	if r.canCampaign(causeSuspectedLeader) {

@@ -40,7 +40,7 @@ func (r *Replica) HandleDeadline() {
 	e := r.environment
 	switch {
 	case r.isLeaderSuspected() && e.Now < r.following.contactAt+e.ElectionTimeout:
-		r.challengeLeader()
+		r.startEarlyPreVote()
 	case r.following.leader != nil || r.timer.awaited != nil:
 		r.expireLeader()
 	case r.campaign != nil && e.Now < r.campaign.expiresAt:

@@ -41,7 +41,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 	e := r.environment
 	hasNewerLog := r.getLastPosition().IsNewerThan(m.Last)
 	// A candidate to which this replica has granted a pre-vote has raised its term, which ends the leadership anyway.
-	wasGrantedPreVote := !m.PreVote && r.following.challenger == from
+	wasGrantedPreVote := !m.PreVote && r.following.earlyCandidate == from
 	if r.isSticky() && !m.Transfer && !wasGrantedPreVote {
 		r.AwaitLeader()
 		if m.PreVote {
@@ -65,7 +65,7 @@ func (r *Replica) decideVote(from *Link, envelope *wire.Envelope, m *wire.VoteRe
 		return false
 	}
 	if m.PreVote {
-		r.following.challenger = from
+		r.following.earlyCandidate = from
 		r.yieldTo(from, m)
 		return true
 	}

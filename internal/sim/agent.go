@@ -52,7 +52,7 @@ func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	var err error
 	a.registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.id, Address: formatAddress(h.id), Peers: h.peers, OnChange: a.Wake,
-		Process: w.countProcess(), FetchGreetings: h.fetchGreetings,
+		Process: w.countProcess(), FetchHandshakeInfos: h.fetchHandshakeInfos,
 	}, &stored.State)
 	if err != nil {
 		w.fail("recovery", "host %d cannot read its registry: %v", h.id, err)

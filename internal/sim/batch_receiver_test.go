@@ -284,7 +284,7 @@ func TestStateMachineThatBlocksOnBypassedEntryIsReported(t *testing.T) {
 	})
 }
 
-func TestRecordDoesNotUseOverdraftOfAnotherGroup(t *testing.T) {
+func TestRecordDoesNotUseOvercommitOfAnotherGroup(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
 		second := s.selectGroup(2)
 		last := second.getLastIndex(1)
@@ -293,7 +293,7 @@ func TestRecordDoesNotUseOverdraftOfAnotherGroup(t *testing.T) {
 		s.waitForFrames(forwards)
 		sendMessage(s, 1, 3, wire.CommitNotice{}) // the last message before the batch is for a group with a proposal
 		s.getHost(3).process.PostCompletion(task.SpaceReport{
-			CapacityBytes: 1 << 20, AvailableBytes: largeEntryBytes / 2, OverdraftBytes: 8 * largeEntryBytes,
+			CapacityBytes: 1 << 20, AvailableBytes: largeEntryBytes / 2, FollowerOvercommitBytes: 8 * largeEntryBytes,
 		})
 		second.commitLargeEntries(1)
 		s.runFor(commitDelay)

@@ -18,9 +18,9 @@ type catalogMachine struct {
 
 // catalogContent is the part of the catalog's snapshot that the checker reads.
 type catalogContent struct {
-	IsFilling bool                                 `json:"filling"`
-	Hosts     map[wire.HostID]catalog.HostRecord   `json:"hosts"`
-	Groups    map[wire.GroupID]catalog.GroupRecord `json:"-"`
+	IsCollectingHostReports bool                                 `json:"filling"`
+	Hosts                   map[wire.HostID]catalog.HostRecord   `json:"hosts"`
+	Groups                  map[wire.GroupID]catalog.GroupRecord `json:"-"`
 }
 
 // Apply implements apply.StateMachine.

@@ -11,17 +11,17 @@ type connection struct {
 	resetCount       int
 }
 
-// ensureConnection exchanges greetings unless the processes are connected, and reports whether both accept.
+// ensureConnection exchanges handshake info unless the processes are connected, and reports whether both accept.
 func (w *world) ensureConnection(dialer, acceptor *process) bool {
 	path := w.getRoute(dialer.host.id, acceptor.host.id)
 	expected := connection{dialer: dialer, acceptor: acceptor, resetCount: path.resetCount}
 	if path.connection == expected {
 		return true
 	}
-	err := acceptor.runner.registry.CheckGreeting(dialer.host.id, dialer.runner.registry.GetGreeting())
+	err := acceptor.runner.registry.CheckHandshakeInfo(dialer.host.id, dialer.runner.registry.GetHandshakeInfo())
 	isAccepted := err == nil
 	if isAccepted {
-		err = dialer.runner.registry.CheckGreeting(acceptor.host.id, acceptor.runner.registry.GetGreeting())
+		err = dialer.runner.registry.CheckHandshakeInfo(acceptor.host.id, acceptor.runner.registry.GetHandshakeInfo())
 	}
 	if err != nil {
 		w.log("h%d>h%d refused: %v", dialer.host.id, acceptor.host.id, err)

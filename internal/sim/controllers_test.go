@@ -10,7 +10,7 @@ import (
 // Suspicion, the slowness test, the admission window, the balancer and the snapshot window all react to a longer round
 // trip. Here a snapshot fills the link to host 3 under load, and meanwhile the round trips of all hosts rise by up to
 // 120 ms and fall again. No controller may take another's reaction for a fault.
-func TestControllersLeaveEachOtherAlone(t *testing.T) {
+func TestControllersDoNotInterfere(t *testing.T) {
 	settings := getBalancedSettings(15)
 	settings.snapshotPaddingBytes, settings.limits.ChunkBytes = streamBytes, 16<<10
 	settings.limits.SnapshotLogBytes = 1 << 30 // only the first group takes snapshots

@@ -7,7 +7,7 @@ func TestRestartedPeerRefusesACloneBeforeItMeetsTheOriginal(t *testing.T) {
 		clone := s.getHost(3).openImage("clone", s.getHost(3).peers)
 		s.crashHosts(1)
 		s.getHost(1).start()
-		err := s.getHost(1).process.runner.registry.CheckGreeting(3, clone.GetGreeting())
+		err := s.getHost(1).process.runner.registry.CheckHandshakeInfo(3, clone.GetHandshakeInfo())
 		s.require(err != nil, "host 1 accepts a clone of host 3")
 	})
 }

@@ -74,7 +74,7 @@ func TestDestroyedGroupAcceptsNothingAfterItsEnd(t *testing.T) {
 	})
 }
 
-// Host 6 shares no group with another host after its removal, so no frame brings it any news.
+// Host 6 shares no group with another host after its removal, so no frame brings it any catalog delta.
 func TestFormerMemberDeletesDestroyedGroup(t *testing.T) {
 	runScript(t, getScriptSettings(6), 2, func(s *script) {
 		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 6))

@@ -22,14 +22,14 @@ func (h *host) answers(dialer *host) bool {
 	return h.process != nil && h.world.now >= h.process.pausedUntil && !h.world.isSilent(dialer, h)
 }
 
-// fetchGreetings implements catalog.RegistryConfig.FetchGreetings.
-func (h *host) fetchGreetings(peer wire.HostID, addresses []string, greeting []byte) [][]byte {
+// fetchHandshakeInfos implements catalog.RegistryConfig.FetchHandshakeInfos.
+func (h *host) fetchHandshakeInfos(peer wire.HostID, addresses []string, handshakeInfo []byte) [][]byte {
 	target := h.world.hosts[peer-1]
 	if !slices.Contains(addresses, formatAddress(peer)) || !target.answers(h) ||
-		target.process.runner.registry.CheckGreeting(h.id, greeting) != nil {
+		target.process.runner.registry.CheckHandshakeInfo(h.id, handshakeInfo) != nil {
 		return nil
 	}
-	return [][]byte{target.process.runner.registry.GetGreeting()}
+	return [][]byte{target.process.runner.registry.GetHandshakeInfo()}
 }
 
 // openImage returns the registry of a process that starts on an image of the volume of h, or nil.
@@ -72,7 +72,7 @@ func injectClone(h *host, _ time.Duration) {
 		if own, other := h.process.incarnation, peer.process.incarnation; own != other && own != 0 && other != 0 {
 			continue // a host of another cluster is no original for peer, which may admit an uninitialized image
 		}
-		if peer.process.runner.registry.CheckGreeting(h.id, clone.GetGreeting()) == nil {
+		if peer.process.runner.registry.CheckHandshakeInfo(h.id, clone.GetHandshakeInfo()) == nil {
 			w.fail("clone", "host %d accepts a clone of host %d, which answers", peer.id, h.id)
 		}
 		w.count("refused clone")
@@ -92,7 +92,7 @@ func injectCopiedVolume(h *host, _ time.Duration) {
 	}
 	emptyID := wire.HostID(len(w.hosts) + 1)
 	empty := w.newRegistry(emptyID, "empty", nil, &wire.HostState{})
-	if copied.CheckGreeting(emptyID, empty.GetGreeting()) != nil || empty.CheckGreeting(h.id, copied.GetGreeting()) != nil {
+	if copied.CheckHandshakeInfo(emptyID, empty.GetHandshakeInfo()) != nil || empty.CheckHandshakeInfo(h.id, copied.GetHandshakeInfo()) != nil {
 		w.fail("copy", "an empty host cannot join the copy of host %d", h.id)
 	}
 	for _, other := range w.hosts {

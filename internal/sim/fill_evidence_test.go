@@ -33,7 +33,7 @@ func TestFillTakesNoMigratedDirectoryForAnEmptyOne(t *testing.T) {
 }
 
 // Only the restored directories of hosts 1 and 2 say that the cluster is finalized, and another host leads the new catalog.
-func TestCatalogOfAnEmptyFounderIsFinalizedAfterARestore(t *testing.T) {
+func TestCatalogOfAnEmptyBootstrapHostIsFinalizedAfterARestore(t *testing.T) {
 	runScript(t, getCatalogSettings(5, 2), 3, func(s *script) {
 		answers := s.holdFrames(func(m message) bool { return m.receiver <= 2 && m.sender > 2 && m.hasAgentField("survey_answer") })
 		injectClusterRestore(s.getHost(1), 0)
@@ -67,7 +67,7 @@ func TestRestoredHostReportsPastEmptyForwarders(t *testing.T) {
 		injectClusterRestore(s.getHost(1), 0)
 		s.require(s.incarnation == wire.InheritedIncarnation, "the cluster was not restored")
 		s.waitUntil(30*electionTimeout, "the end of the fill", func() bool {
-			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[11].State == catalog.HostActive && !s.readCatalog().IsFilling
+			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[11].State == catalog.HostActive && !s.readCatalog().IsCollectingHostReports
 		})
 	})
 }

@@ -12,15 +12,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// requireAwaited stops all hosts but founder, and checks that its rebuild waits for host expected.
-func (s *script) requireAwaited(founder, expected wire.HostID) {
-	others := slices.DeleteFunc(slices.Clone(s.addressBook), func(id wire.HostID) bool { return id == founder })
+// requireAwaited stops all hosts but bootstrap host, and checks that its rebuild waits for host expected.
+func (s *script) requireAwaited(bootstrapHost, expected wire.HostID) {
+	others := slices.DeleteFunc(slices.Clone(s.addressBook), func(id wire.HostID) bool { return id == bootstrapHost })
 	s.crashHosts(others...)
-	s.getHost(founder).resetConnections()
-	err := s.runRebuild(founder, slices.DeleteFunc(others, func(id wire.HostID) bool { return id == expected })...)
+	s.getHost(bootstrapHost).resetConnections()
+	err := s.runRebuild(bootstrapHost, slices.DeleteFunc(others, func(id wire.HostID) bool { return id == expected })...)
 	s.require(errors.Is(err, errCancelled) && strings.Contains(err.Error(), fmt.Sprintf("hosts [%d] do not answer", expected)),
 		"the rebuild returned %v, expected it to wait for host %d", err, expected)
-	s.getHost(founder).process.runner.registry.SetAddress(expected, formatAddress(expected))
+	s.getHost(bootstrapHost).process.runner.registry.SetAddress(expected, formatAddress(expected))
 }
 
 func (s *script) removeAddress(id, peer wire.HostID) {
@@ -33,7 +33,7 @@ func (s *script) upgradeCluster() {
 	s.runFor(0)
 }
 
-// In each variant, the founder has exactly one source for the name of the awaited host.
+// In each variant, the bootstrap host has exactly one source for the name of the awaited host.
 func TestFillAwaitsEveryKnownHost(t *testing.T) {
 	runVariants(t, getCatalogSettings(7, 2), 2, map[string]func(*script){
 		"address book": func(s *script) {
@@ -67,7 +67,7 @@ func TestFillAwaitsTheHostsOfADeletedCatalogReplica(t *testing.T) {
 	runFromStart(t, getCatalogSettings(7, 2), 4, func(s *script) {
 		s.crashHosts(6)
 		s.runFor(4 * electionTimeout)
-		founder := hostIDs{2, 7}[s.seed%2]
+		bootstrapHost := hostIDs{2, 7}[s.seed%2]
 		s.removeAddress(2, 6)
 		s.removeAddress(7, 6)
 		s.cutRoutes(7, s.addressBook...)
@@ -77,7 +77,7 @@ func TestFillAwaitsTheHostsOfADeletedCatalogReplica(t *testing.T) {
 			return machine.readContent().Hosts[6].State != ""
 		})
 		s.partition(hostIDs{2, 7}, hostIDs{1, 3, 4, 5, 6})
-		err := s.runRebuild(founder, 1, 3, 4, 5)
+		err := s.runRebuild(bootstrapHost, 1, 3, 4, 5)
 		s.require(errors.Is(err, errCancelled), "the rebuild returned %v, expected it to wait for host 6", err)
 	})
 }
@@ -87,7 +87,7 @@ func (s *script) beginFill(id wire.HostID) {
 	s.upgradeCluster()
 	s.crashHosts(id)
 	s.runFor(4 * electionTimeout)
-	s.require(s.readCatalog().IsFilling, "the catalog does not wait for host %d", id)
+	s.require(s.readCatalog().IsCollectingHostReports, "the catalog does not wait for host %d", id)
 }
 
 // A group may have moved from the lost host to one that had already reported.
@@ -97,7 +97,7 @@ func TestLostHostMakesAllHostsReportAgain(t *testing.T) {
 		s.crashHosts(2)
 		s.requireDeclaration(1, 3)
 		s.runFor(3 * electionTimeout)
-		s.require(s.readCatalog().IsFilling, "the fill has ended without a new report from host 2")
+		s.require(s.readCatalog().IsCollectingHostReports, "the fill has ended without a new report from host 2")
 		s.wipeHosts(0, 3)
 	})
 }
@@ -108,7 +108,7 @@ func TestHostReportsOnlyOnceItIsDurablyBound(t *testing.T) {
 		s.upgradeCluster()
 		s.getHost(3).stallDisk(time.Hour)
 		s.runFor(6 * electionTimeout)
-		s.require(s.readCatalog().IsFilling, "the fill has ended while host 3 cannot write")
+		s.require(s.readCatalog().IsCollectingHostReports, "the fill has ended while host 3 cannot write")
 	})
 }
 
@@ -147,7 +147,7 @@ func TestTombstoneKeepsANewCatalogFromCreatingTheGroup(t *testing.T) {
 		})
 }
 
-func TestFounderLosesPowerBeforeItsFirstEntryIsDurable(t *testing.T) {
+func TestBootstrapHostLosesPowerBeforeItsFirstEntryIsDurable(t *testing.T) {
 	runScript(t, getScriptSettings(3), 3, func(s *script) {
 		s.upgradeCluster()
 		s.waitUntil(3*electionTimeout, "the first entry of a catalog", func() bool { return s.catalog.lineage != 0 })

@@ -51,7 +51,7 @@ func TestRebuildStartsFromTheNewestCopy(t *testing.T) {
 	})
 }
 
-// The founder has the only copy, and loses power after each of its first writes in turn.
+// The bootstrap host has the only copy, and loses power after each of its first writes in turn.
 func TestRebuildSurvivesACrashAtEveryWrite(t *testing.T) {
 	variants := map[string]int{}
 	for _, name := range []string{"1", "2", "3", "4", "5", "6", "7", "8", "9"} {
@@ -61,15 +61,15 @@ func TestRebuildSurvivesACrashAtEveryWrite(t *testing.T) {
 		s.requireDestruction(2, operationDestroy)
 		s.runFor(electionTimeout)
 		s.loseHosts(1, 2)
-		founder := s.getHost(3)
+		bootstrapHost := s.getHost(3)
 		s.operator.hasRequestedRebuild = true
-		founder.callAgent(time.Hour, func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(1, 2) }, func(error) {})
+		bootstrapHost.callAgent(time.Hour, func(a *catalog.Agent) *catalog.Call { return a.RebuildCatalog(1, 2) }, func(error) {})
 		s.runFor(5*electionTimeout - time.Millisecond)
-		lastWrite := founder.disk.writeCount + writeCount
+		lastWrite := bootstrapHost.disk.writeCount + writeCount
 		end := s.now + electionTimeout
-		s.waitUntil(2*electionTimeout, "the write", func() bool { return founder.disk.writeCount >= lastWrite || s.now > end })
-		founder.crash(true)
-		founder.start()
+		s.waitUntil(2*electionTimeout, "the write", func() bool { return bootstrapHost.disk.writeCount >= lastWrite || s.now > end })
+		bootstrapHost.crash(true)
+		bootstrapHost.start()
 		err := s.runRebuild(3, 1, 2)
 		s.require(err == nil || errors.Is(err, catalog.ErrCatalogHasMajority), "the second rebuild returned %v", err)
 		s.requireDestroyedRecord()
@@ -119,7 +119,7 @@ func TestRunWithoutAVolumeCostsNoReplicaIDAndHidesNoRollback(t *testing.T) {
 }
 
 // No copy survives, and host 6 knows host 7 only from the old catalog's table.
-func TestEmptyRebuiltCatalogAwaitsAHostThatFailsAfterTheCensus(t *testing.T) {
+func TestEmptyRebuiltCatalogAwaitsAHostThatFailsAfterTheInventory(t *testing.T) {
 	runScript(t, getCatalogSettings(7, 2), 2, func(s *script) {
 		s.requireAgentCall(6, func(a *catalog.Agent) *catalog.Call { return a.Synchronize(false) })
 		s.removeAddress(6, 7)

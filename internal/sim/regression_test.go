@@ -161,7 +161,7 @@ func TestRegression_CloneOfALostHostOfFormat1IsRefused(t *testing.T) {
 }
 
 // Only host 3 has the catalog's final membership, and it cannot vote. The others' joint one has no majority, but the
-// census judged only the final one, and so refused every rebuild.
+// inventory judged only the final one, and so refused every rebuild.
 func TestRegression_CatalogThatCannotLeaveAJointMembershipIsRebuilt(t *testing.T) {
 	runScript(t, getCatalogSettings(6, 1), 2, func(s *script) {
 		h := s.getHost(3)

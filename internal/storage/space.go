@@ -53,9 +53,9 @@ func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 		CapacityBytes:  space.CapacityBytes,
 		AvailableBytes: unusedBytes - targetBytes - marginBytes,
 		// Followers may use half of the log's part, even if a new snapshot has raised the target out of reach.
-		OverdraftBytes: targetBytes - s.attainedReserveBytes + marginBytes + logBytes/2,
-		ReserveBytes:   targetBytes + marginBytes - logBytes/4,
-		HeadroomBytes:  headroomBytes,
+		FollowerOvercommitBytes: targetBytes - s.attainedReserveBytes + marginBytes + logBytes/2,
+		ReserveBytes:            targetBytes + marginBytes - logBytes/4,
+		HeadroomBytes:           headroomBytes,
 	}
 	s.snapshots.SetSpareBytes(max(report.AvailableBytes-headroomBytes, 0), snapshots.LargestBytes)
 	report.IsScarce = report.AvailableBytes < 2*logBytes+snapshots.LargestBytes/4 // a large snapshot takes long

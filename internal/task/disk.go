@@ -77,8 +77,8 @@ type DiscardSnapshot struct {
 // SpaceReport is a measurement of the volume. The zero value says that its size is unknown, which sets no limit.
 type SpaceReport struct {
 	CapacityBytes int64
-	// AvailableBytes and OverdraftBytes are those of raft.DiskSpace.
-	AvailableBytes, OverdraftBytes int64
+	// AvailableBytes and FollowerOvercommitBytes are those of raft.DiskSpace.
+	AvailableBytes, FollowerOvercommitBytes int64
 	// ReserveBytes is the space beyond AvailableBytes for commands that are already appended.
 	ReserveBytes int64
 	// HeadroomBytes is the part of AvailableBytes that the growth of snapshots leaves to commands.

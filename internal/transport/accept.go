@@ -74,11 +74,11 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64, slots *handshake
 	}
 	ctx, unregister := t.connections.registerConnection(ctx, request.from)
 	defer unregister(nil)
-	if err := t.config.CheckGreeting(request.from, []byte(request.greeting)); err != nil {
+	if err := t.config.CheckHandshakeInfo(request.from, []byte(request.handshakeInfo)); err != nil {
 		t.refuseConnection(conn, stream, request, err)
 		return
 	}
-	response.greeting = string(t.config.GetGreeting())
+	response.handshakeInfo = string(t.config.GetHandshakeInfo())
 	sendReply := func() bool {
 		_, err := stream.Write(response.encode())
 		slots.releaseSlot(conn)

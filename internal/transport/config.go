@@ -52,18 +52,18 @@ type Config struct {
 	// beside one that refused. It is optional.
 	PeerDown func(peer wire.HostID)
 	// PeerUnreachable, which must not block, is called after every failed dial, also if peer has no address. refusal is
-	// the one with which peer or this host's CheckGreeting refused the handshake, or else zero. It is optional.
+	// the one with which peer or this host's CheckHandshakeInfo refused the handshake, or else zero. It is optional.
 	PeerUnreachable func(peer wire.HostID, refusal wire.RefusalError)
 	// PeerProgress, which must not block, is called about every 10 ms while a frame from or to peer is arriving slowly,
 	// on another lane than the control lane. It is optional.
 	PeerProgress func(peer wire.HostID, lane wire.Lane)
 	// PeerRoute, which must not block, is called before a new connection of peer's data lane delivers. It is optional.
 	PeerRoute func(peer wire.HostID, isRelayed bool)
-	// GetGreeting returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
-	GetGreeting func() []byte
-	// CheckGreeting receives the greeting of peer after all other checks, and before the connection has any effect. An
+	// GetHandshakeInfo returns the opaque bytes, at most 14 KiB, that this host sends in a handshake. It is optional.
+	GetHandshakeInfo func() []byte
+	// CheckHandshakeInfo receives the handshake info of peer after all other checks, and before the connection has any effect. An
 	// error refuses the connection. Calls may overlap, and a connection that passes may remain unused. It is optional.
-	CheckGreeting func(peer wire.HostID, greeting []byte) error
+	CheckHandshakeInfo func(peer wire.HostID, handshakeInfo []byte) error
 	// GetVersions returns the protocol versions that this host offers in a handshake. Nil means all that it speaks.
 	GetVersions func() VersionRange
 	// Codecs transforms the frames of each connection whose negotiated version has an entry.
@@ -147,11 +147,11 @@ func (c *Config) setDefaults() {
 	if c.GetAddresses == nil {
 		c.GetAddresses = func(wire.HostID) []string { return nil }
 	}
-	if c.GetGreeting == nil {
-		c.GetGreeting = func() []byte { return nil }
+	if c.GetHandshakeInfo == nil {
+		c.GetHandshakeInfo = func() []byte { return nil }
 	}
-	if c.CheckGreeting == nil {
-		c.CheckGreeting = func(wire.HostID, []byte) error { return nil }
+	if c.CheckHandshakeInfo == nil {
+		c.CheckHandshakeInfo = func(wire.HostID, []byte) error { return nil }
 	}
 	if c.GetVersions == nil {
 		c.GetVersions = func() VersionRange { return VersionRange{OldestProtocolVersion, ProtocolVersion} }

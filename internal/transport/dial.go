@@ -165,7 +165,7 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *connection) e
 	}
 	request := hello{
 		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: d.peer, lane: d.lane,
-		greeting: string(config.GetGreeting()), target: d.target, path: d.path,
+		handshakeInfo: string(config.GetHandshakeInfo()), target: d.target, path: d.path,
 	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err
@@ -174,7 +174,7 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *connection) e
 	if err := cmp.Or(ctx.Err(), err, response.checkFields(request.versions)); err != nil {
 		return err
 	}
-	if err := config.CheckGreeting(d.peer, []byte(response.greeting)); err != nil {
+	if err := config.CheckHandshakeInfo(d.peer, []byte(response.handshakeInfo)); err != nil {
 		return wire.RefusalError{Text: wire.NewRefusal(err).Text} // its code would be about the acceptor
 	}
 	connection.version, connection.minSilenceTimeout = response.version, response.timeout

@@ -27,11 +27,11 @@ var (
 )
 
 type hello struct {
-	versions  VersionRange
-	clusterID string
-	from, to  wire.HostID
-	lane      wire.Lane
-	greeting  string
+	versions      VersionRange
+	clusterID     string
+	from, to      wire.HostID
+	lane          wire.Lane
+	handshakeInfo string
 	// Only laneTunnel has these. See addressDialer.
 	target wire.HostID
 	path   []wire.HostID
@@ -41,7 +41,7 @@ func (h hello) encode() []byte {
 	body := wire.AppendUvarint(wire.AppendUvarint(nil, h.versions.Max), h.versions.Min)
 	body = wire.AppendBytes(body, []byte(h.clusterID))
 	body = append(wire.AppendUvarint(wire.AppendUvarint(body, h.from), h.to), byte(h.lane))
-	body = wire.AppendBytes(body, []byte(h.greeting))
+	body = wire.AppendBytes(body, []byte(h.handshakeInfo))
 	if h.lane == laneTunnel {
 		body = wire.AppendUvarint(body, h.target)
 		for _, host := range h.path {
@@ -62,12 +62,12 @@ func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 		return hello{}, newVersionError(VersionRange{maxVersion, maxVersion}, acceptorVersions)
 	}
 	h := hello{
-		versions:  VersionRange{Min: d.ReadUvarint(), Max: maxVersion},
-		clusterID: string(d.ReadBytes()),
-		from:      wire.HostID(d.ReadUvarint()),
-		to:        wire.HostID(d.ReadUvarint()),
-		lane:      wire.Lane(d.ReadUint8()),
-		greeting:  string(d.ReadBytes()),
+		versions:      VersionRange{Min: d.ReadUvarint(), Max: maxVersion},
+		clusterID:     string(d.ReadBytes()),
+		from:          wire.HostID(d.ReadUvarint()),
+		to:            wire.HostID(d.ReadUvarint()),
+		lane:          wire.Lane(d.ReadUint8()),
+		handshakeInfo: string(d.ReadBytes()),
 	}
 	if h.lane == laneTunnel {
 		h.target = wire.HostID(d.ReadUvarint())
@@ -99,9 +99,9 @@ type reply struct {
 	refusal     string // empty if the connection is accepted
 	refusalCode wire.RefusalCode
 
-	timeout  time.Duration // the acceptor's Config.Timeout, which sets the rate of its keepalives
-	version  uint64
-	greeting string
+	timeout       time.Duration // the acceptor's Config.Timeout, which sets the rate of its keepalives
+	version       uint64
+	handshakeInfo string
 }
 
 func (r reply) encode() []byte {
@@ -110,7 +110,7 @@ func (r reply) encode() []byte {
 		body = append(body, byte(r.refusalCode))
 	} else {
 		body = wire.AppendUvarint(wire.AppendUvarint(body, uint64(r.timeout)), r.version)
-		body = wire.AppendBytes(body, []byte(r.greeting))
+		body = wire.AppendBytes(body, []byte(r.handshakeInfo))
 	}
 	return appendFrame([]byte(handshakeMagic), body)
 }
@@ -126,7 +126,7 @@ func readReply(source io.Reader) (reply, error) {
 	} else {
 		r.timeout = time.Duration(d.ReadUvarint())
 		r.version = d.ReadUvarint()
-		r.greeting = string(d.ReadBytes())
+		r.handshakeInfo = string(d.ReadBytes())
 	}
 	return r, d.Err()
 }

@@ -15,19 +15,19 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestEitherSideMayRefuseGreeting(t *testing.T) {
+func TestEitherSideMayRefuseHandshakeInfo(t *testing.T) {
 	for refusingHost, expected := range map[wire.HostID]string{1: "host 2 sent 20", 2: "host 1 sent 10"} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-			setGreeting := func(c *Config) {
-				c.GetGreeting = func() []byte { return fmt.Append(nil, 10*c.HostID) }
+			setHandshakeInfo := func(c *Config) {
+				c.GetHandshakeInfo = func() []byte { return fmt.Append(nil, 10*c.HostID) }
 				if c.HostID == refusingHost {
-					c.CheckGreeting = func(peer wire.HostID, greeting []byte) error {
-						return fmt.Errorf("host %d sent %s", peer, greeting)
+					c.CheckHandshakeInfo = func(peer wire.HostID, handshakeInfo []byte) error {
+						return fmt.Errorf("host %d sent %s", peer, handshakeInfo)
 					}
 				}
 			}
-			source := startHost(t, network, 1, setGreeting, withAddresses(refusingAddress, peerAddress))
-			target := startHost(t, network, 2, setGreeting)
+			source := startHost(t, network, 1, setHandshakeInfo, withAddresses(refusingAddress, peerAddress))
+			target := startHost(t, network, 2, setHandshakeInfo)
 			source.sendText(2, "frame")
 			target.expectFrames(t)
 			source.expectRefusals(t, expected)
@@ -38,7 +38,7 @@ func TestEitherSideMayRefuseGreeting(t *testing.T) {
 	}
 }
 
-func TestGreetingIsCheckedLast(t *testing.T) {
+func TestHandshakeInfoIsCheckedLast(t *testing.T) {
 	for _, cause := range []string{"expected termraft://host/test/1", "protocol version 6"} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			authority := makeAuthority(testClusterID)
@@ -48,8 +48,8 @@ func TestGreetingIsCheckedLast(t *testing.T) {
 			}
 			source := startHost(t, network, 1, withTLS(authority, 1), fault)
 			target := startHost(t, network, 2, withTLS(authority, 2), func(c *Config) {
-				c.CheckGreeting = func(wire.HostID, []byte) error {
-					t.Error("CheckGreeting was called for a refused connection")
+				c.CheckHandshakeInfo = func(wire.HostID, []byte) error {
+					t.Error("CheckHandshakeInfo was called for a refused connection")
 					return nil
 				}
 			})
@@ -58,12 +58,12 @@ func TestGreetingIsCheckedLast(t *testing.T) {
 	}
 }
 
-func TestDisconnectAlsoClosesConnectionsInGreetingCheck(t *testing.T) {
+func TestDisconnectAlsoClosesConnectionsInHandshakeInfoCheck(t *testing.T) {
 	for _, isEstablished := range []bool{true, false} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			var isRefusing atomic.Bool
 			host := startHost(t, network, 1, func(c *Config) {
-				c.CheckGreeting = func(wire.HostID, []byte) error {
+				c.CheckHandshakeInfo = func(wire.HostID, []byte) error {
 					if isRefusing.Load() {
 						return io.EOF // must not count as a disconnect
 					}

@@ -140,7 +140,7 @@ func (c *connection) startReceiving(start startSignal) error {
 		return errReplaced
 	}
 	c.isReceiving = true
-	t.Redial(p.id) // the peer runs, and its greeting may have had a new address
+	t.Redial(p.id) // the peer runs, and its handshake info may have had a new address
 	if previous != nil {
 		<-previous.readerDone
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // connectionRegistry holds the connections that Disconnect must close. Unlike the lanes, it includes
-// those in a handshake, whose greeting may have passed a check that is already outdated.
+// those in a handshake, whose handshake info may have passed a check that is already outdated.
 type connectionRegistry struct {
 	mutex sync.Mutex
 	peers map[wire.HostID]map[*context.CancelCauseFunc]struct{}

@@ -128,8 +128,8 @@ func (t *Transport) SendWithAttachment(peer wire.HostID, lane wire.Lane, frame [
 	}
 }
 
-// Disconnect closes all connections from and to peer, including those whose greeting is being checked, so every later
-// connection passes Config.CheckGreeting anew. It never blocks, and may be called from a callback.
+// Disconnect closes all connections from and to peer, including those whose handshake info is being checked, so every later
+// connection passes Config.CheckHandshakeInfo anew. It never blocks, and may be called from a callback.
 func (t *Transport) Disconnect(peer wire.HostID) { t.connections.cancelConnections(peer) }
 
 // Redial ends the backoff of the dials to peer, and closes the dialed connections whose address is no longer a

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// laneTunnel in a hello requests a tunnel to the host whose id follows the greeting.
+	// laneTunnel in a hello requests a tunnel to the host whose id follows the handshake info.
 	laneTunnel wire.Lane = 255
 )
 

@@ -30,5 +30,5 @@ func NewRefusal(err error) RefusalError {
 	if refusal, isRefusal := errors.AsType[RefusalError](err); isRefusal {
 		return refusal
 	}
-	return RefusalError{Text: cmp.Or(err.Error(), "invalid greeting")}
+	return RefusalError{Text: cmp.Or(err.Error(), "invalid handshake info")}
 }

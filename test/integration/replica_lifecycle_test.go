@@ -181,7 +181,7 @@ func TestDestinationOfAnInterruptedMoveDropsItsEmptyReplica(t *testing.T) {
 func TestDecommissionIsRefusedWhileTheCatalogIsBeingFilled(t *testing.T) {
 	runManagedDeployment(t, 8, func(c *directoryCluster) {
 		c.wipeHosts(1, 2, 3)
-		// The voters of group 1 answer the census, and fail before they report to the new catalog.
+		// The voters of group 1 answer the inventory, and fail before they report to the new catalog.
 		time.AfterFunc(2*electionTimeout, func() { c.partitionHosts(listHosts(4, 5), listHosts(6, 8)) })
 		c.checkError(c.hosts[4].RebuildCatalog(c.newContext(), 1, 2, 3))
 		err := c.hosts[4].DecommissionHost(c.newContext(), 7)

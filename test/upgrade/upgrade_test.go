@@ -147,12 +147,12 @@ func TestUpgradeFromTheLatestRelease(t *testing.T) {
 	latest, current := buildCommands(t, latestRelease)
 
 	// A cluster that the latest release has begun is finalized, and one that it has taken over is not.
-	for name, founder := range map[string]string{"finalized": latest, "not finalized": previous} {
+	for name, bootstrapHost := range map[string]string{"finalized": latest, "not finalized": previous} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, founder)
+			c := newCluster(t, bootstrapHost)
 			verifyTasks := c.startLoad()
-			if founder != latest {
+			if bootstrapHost != latest {
 				c.rollHosts(latest, c.hosts)
 			}
 			c.rollHosts(current, c.hosts[:3])

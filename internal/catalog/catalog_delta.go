@@ -11,8 +11,8 @@ import (
 // A host that sees a newer stamp in a frame fetches the changes from the peer that sent it. It asks the catalog only
 // if a change concerns itself, so a change for all hosts costs the catalog nothing for each of them.
 
-// news holds the changes that concern all hosts, from the epoch Since to Epoch.
-type news struct {
+// catalogDelta holds the changes that concern all hosts, from the epoch Since to Epoch.
+type catalogDelta struct {
 	Since              uint64       `json:"since"`
 	Epoch              uint64       `json:"epoch"` // zero if the peer cannot tell
 	MinProtocolVersion uint64       `json:"min_protocol,omitempty"`
@@ -22,23 +22,23 @@ type news struct {
 	DestroyedGroups map[wire.GroupID]uint64 `json:"destroyed,omitempty"`
 }
 
-// newsLog is what the host needs, besides its registry and its host records, to tell the news after the epoch since.
-type newsLog struct {
+// catalogDeltaLog is what the host needs, besides its registry and its host records, to tell the catalog delta after the epoch since.
+type catalogDeltaLog struct {
 	since           uint64
 	destroyedGroups map[wire.GroupID]uint64
 }
 
-func (l *newsLog) addDestroyedGroup(id wire.GroupID, version uint64) {
+func (l *catalogDeltaLog) addDestroyedGroup(id wire.GroupID, version uint64) {
 	if version > l.since {
 		l.destroyedGroups[id] = max(l.destroyedGroups[id], version)
 	}
 }
 
-// logNews keeps the part of an answer that other hosts may ask for.
-func (a *Agent) logNews(q *query, received *answer) {
-	log := &a.client.newsLog
+// logCatalogDelta keeps the part of an answer that other hosts may ask for.
+func (a *Agent) logCatalogDelta(q *query, received *answer) {
+	log := &a.client.catalogDeltaLog
 	if q.Since == 0 {
-		*log = newsLog{since: q.HostsSince, destroyedGroups: map[wire.GroupID]uint64{}}
+		*log = catalogDeltaLog{since: q.HostsSince, destroyedGroups: map[wire.GroupID]uint64{}}
 	}
 	for _, record := range received.Groups {
 		if len(record.DestroyedLineages) > 0 {
@@ -47,31 +47,33 @@ func (a *Agent) logNews(q *query, received *answer) {
 	}
 }
 
-// hasCompleteNews reports whether the host has everything up to its epoch. During a fill, hosts need their own answers.
-func (a *Agent) hasCompleteNews() bool { return a.client.version != 0 && !a.client.isFilling }
+// hasAllCatalogDeltas reports whether the host has everything up to its epoch. During a fill, hosts need their own answers.
+func (a *Agent) hasAllCatalogDeltas() bool {
+	return a.client.version != 0 && !a.client.isCollectingHostReports
+}
 
-// fetchNews asks peer, whose stamp is newer. Its answer also carries the catalog's members.
-func (a *Agent) fetchNews(peer wire.HostID) {
+// fetchCatalogDelta asks peer, whose stamp is newer. Its answer also carries the catalog's members.
+func (a *Agent) fetchCatalogDelta(peer wire.HostID) {
 	if slices.Contains(a.stored.Catalog.Voters, peer) && a.isOneOfManyCallers() {
-		return // its next answer or poll brings the news
+		return // its next answer or poll brings the catalog delta
 	}
 	request := surveyRequest{}
-	if a.hasCompleteNews() && a.registry.IsUpgradeFinalized() {
-		request.NewsSince = new(a.stored.Epoch)
+	if a.hasAllCatalogDeltas() && a.registry.IsUpgradeFinalized() {
+		request.DeltaSince = new(a.stored.Epoch)
 	} else {
 		a.client.isSyncDue = true
 	}
 	a.sendSurvey(peer, request)
 }
 
-func (a *Agent) buildNews(since uint64) *news {
+func (a *Agent) buildCatalogDelta(since uint64) *catalogDelta {
 	c := &a.client
-	if !a.hasCompleteNews() || since < c.newsLog.since {
-		return &news{}
+	if !a.hasAllCatalogDeltas() || since < c.catalogDeltaLog.since {
+		return &catalogDelta{}
 	}
-	n := &news{
+	n := &catalogDelta{
 		Since: since, Epoch: a.stored.Epoch, MinProtocolVersion: a.stored.MinProtocolVersion,
-		KnownHosts: a.stored.KnownHosts, DestroyedGroups: maps.Clone(c.newsLog.destroyedGroups),
+		KnownHosts: a.stored.KnownHosts, DestroyedGroups: maps.Clone(c.catalogDeltaLog.destroyedGroups),
 	}
 	maps.DeleteFunc(n.DestroyedGroups, func(_ wire.GroupID, version uint64) bool { return version <= since })
 	for _, record := range c.hosts {
@@ -83,8 +85,8 @@ func (a *Agent) buildNews(since uint64) *news {
 	return n
 }
 
-// storeNews takes the news of a peer that is bound to this host's catalog.
-func (a *Agent) storeNews(n *news) {
+// storeCatalogDelta takes the catalog delta of a peer that is bound to this host's catalog.
+func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 	c := &a.client
 	if n.Epoch != 0 && n.Epoch <= a.stored.Epoch {
 		return
@@ -93,8 +95,8 @@ func (a *Agent) storeNews(n *news) {
 	for id := range n.DestroyedGroups {
 		concernsHost = concernsHost || a.replicas.byID[id] != nil
 	}
-	// The answer to an exchange in progress may be older than the news, and would replace it.
-	if n.Epoch == 0 || n.Since > a.stored.Epoch || !a.hasCompleteNews() || c.current != nil || concernsHost {
+	// The answer to an exchange in progress may be older than the catalog delta, and would replace it.
+	if n.Epoch == 0 || n.Since > a.stored.Epoch || !a.hasAllCatalogDeltas() || c.current != nil || concernsHost {
 		c.isSyncDue = true
 		return
 	}
@@ -105,7 +107,7 @@ func (a *Agent) storeNews(n *news) {
 		}
 	}
 	for id, version := range n.DestroyedGroups {
-		c.newsLog.addDestroyedGroup(id, version)
+		c.catalogDeltaLog.addDestroyedGroup(id, version)
 	}
 	a.resolveNewContacts(n.KnownHosts)
 	a.registry.update(func(content *registryContent) {

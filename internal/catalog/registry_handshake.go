@@ -7,8 +7,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// greeting is what each side of a connection says about itself in the handshake.
-type greeting struct {
+// handshakeInfo is what each side of a connection says about itself in the handshake.
+type handshakeInfo struct {
 	Incarnation uint64            `json:"incarnation,omitempty"`
 	Address     string            `json:"address,omitempty"`
 	IsNew       bool              `json:"new,omitempty"`
@@ -22,10 +22,10 @@ type greeting struct {
 	Branch         branch `json:"branch,omitzero"`
 	// HistoryID is the ID of registryContent.History.
 	HistoryID uint64 `json:"history,omitempty"`
-	// Newcomer marks a handshake that only asks which process runs at an address, because this one has the same id.
-	Newcomer *process `json:"newcomer,omitempty"`
-	// ProbedAddress, beside Newcomer, is the previous address of that process, which the sender has dialed. Beside an
-	// empty Newcomer it is the address that the sender has stored for the receiver.
+	// ConflictingProcess marks a handshake that only asks which process runs at an address, because this one has the same id.
+	ConflictingProcess *process `json:"newcomer,omitempty"`
+	// ProbedAddress, beside ConflictingProcess, is the previous address of that process, which the sender has dialed. Beside an
+	// empty ConflictingProcess it is the address that the sender has stored for the receiver.
 	ProbedAddress string `json:"probed,omitempty"`
 	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed. FormerName and Moves are those of registryContent.
 	IsAddressUnconfirmed bool                  `json:"unconfirmed,omitempty"`
@@ -34,15 +34,15 @@ type greeting struct {
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
-func (g *greeting) isOriginal() bool { return !g.IsCopy && !g.IsNew }
+func (g *handshakeInfo) isOriginal() bool { return !g.IsCopy && !g.IsNew }
 
-// GetGreeting returns this host's part of a handshake.
-func (r *Registry) GetGreeting() []byte { return encodeJSON(r.buildGreeting()) }
+// GetHandshakeInfo returns this host's part of a handshake.
+func (r *Registry) GetHandshakeInfo() []byte { return encodeJSON(r.buildHandshakeInfo()) }
 
-func (r *Registry) buildGreeting() *greeting {
+func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &greeting{
+	return &handshakeInfo{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
@@ -50,20 +50,20 @@ func (r *Registry) buildGreeting() *greeting {
 	}
 }
 
-// CheckGreeting returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
-// For a process that is new to this host, it may wait for RegistryConfig.FetchGreetings.
-func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
-	var g greeting
+// CheckHandshakeInfo returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
+// For a process that is new to this host, it may wait for RegistryConfig.FetchHandshakeInfos.
+func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
+	var g handshakeInfo
 	if err := json.Unmarshal(data, &g); err != nil {
-		return fmt.Errorf("decode the greeting of host %d: %w", host, err)
+		return fmt.Errorf("decode the handshake info of host %d: %w", host, err)
 	}
 	if g.isAddressProbe() {
 		r.handleAddressProbe(host, &g)
 		return nil
 	}
-	if g.Newcomer != nil {
-		r.reportOwnDuplicate(g.Newcomer)
-		if r.isOwnProcess(g.Newcomer) {
+	if g.ConflictingProcess != nil {
+		r.reportOwnDuplicate(g.ConflictingProcess)
+		if r.isOwnProcess(g.ConflictingProcess) {
 			r.confirmAddress(g.ProbedAddress)
 		}
 		return nil
@@ -98,7 +98,7 @@ func (r *Registry) CheckGreeting(host wire.HostID, data []byte) error {
 	return nil
 }
 
-func (r *Registry) checkAdmission(host wire.HostID, g *greeting) error {
+func (r *Registry) checkAdmission(host wire.HostID, g *handshakeInfo) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch peer := r.content.Peers[host]; {

@@ -55,16 +55,16 @@ var mockRead = Request{Group: testGroup, Operation: OperationRead}
 
 const slowHostDelay = 100 * time.Millisecond
 
-func TestOnlyHarmlessRequestsGetASecondCopy(t *testing.T) {
+func TestOnlyIdempotentRequestsAreHedged(t *testing.T) {
 	largeRequest := mockRequest
 	largeRequest.Data = make([]byte, maxCopyBytes+1)
 	for name, test := range map[string]struct {
 		request  Request
 		expected time.Duration
 	}{
-		"harmless command":       {mockRequest, minOverdueDelay},
+		"harmless command":       {mockRequest, minHedgeDelay},
 		"large harmless command": {largeRequest, slowHostDelay},
-		"exactly-once command":   {Request{Group: testGroup}, minOverdueDelay},
+		"exactly-once command":   {Request{Group: testGroup}, minHedgeDelay},
 		"idempotent command":     {Request{Group: testGroup, Operation: OperationProposeIdempotent}, slowHostDelay},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -80,7 +80,7 @@ func TestOnlyHarmlessRequestsGetASecondCopy(t *testing.T) {
 	}
 }
 
-func TestSecondCopiesKeepTheirBudget(t *testing.T) {
+func TestHedgedRequestsKeepTheirBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newDelayedCluster(t, 5)
 		c.delays[0].Store(int64(slowHostDelay))

@@ -12,12 +12,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// A census asks every known host what it stores, before a step that can lose data: a rebuild of the catalog, or the
+// An inventory asks every known host what it stores, before a step that can lose data: a rebuild of the catalog, or the
 // first term of a recovered group. Silence is no evidence, and neither is an empty directory, which may only lack its
-// volume. So a census lasts until each host has answered from its data, or the operator has named it as lost.
-// See journal/census.md.
+// volume. So an inventory lasts until each host has answered from its data, or the operator has named it as lost.
+// See journal/inventory.md.
 
-type censusRequest struct {
+type inventoryRequest struct {
 	// Recovered maps each group that the asker has recovered to the last entry from before that recovery.
 	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
 	// Replaced is storedRecovery.Replaced.
@@ -26,11 +26,11 @@ type censusRequest struct {
 	IsForRebuild bool `json:"for_rebuild,omitempty"`
 }
 
-type censusAnswer struct {
+type inventoryAnswer struct {
 	// IsEmpty says that the directory has reached no catalog, and IsLoading that the answer is incomplete.
 	IsEmpty   bool `json:"empty,omitempty"`
 	IsLoading bool `json:"loading,omitempty"`
-	// KnownHosts and Decommissioned extend and limit the census.
+	// KnownHosts and Decommissioned extend and limit the inventory.
 	KnownHosts     hostSet `json:"known_hosts,omitempty"`
 	Decommissioned hostSet `json:"decommissioned,omitempty"`
 	// Copy is the version of the host's copy of the catalog, or zero if it has no usable one.
@@ -40,17 +40,17 @@ type censusAnswer struct {
 	VoterSets [][]wire.Member `json:"voter_sets,omitempty"`
 	Position  wire.Position   `json:"position,omitzero"`
 	Replica   wire.ReplicaID  `json:"replica,omitempty"`
-	// IsRebuilding says that the host runs a RebuildCatalog too. Founder is the host that it has selected, or zero.
-	IsRebuilding bool        `json:"rebuilding,omitempty"`
-	Founder      wire.HostID `json:"founder,omitempty"`
+	// IsRebuilding says that the host runs a RebuildCatalog too. BootstrapHost is the host that it has selected, or zero.
+	IsRebuilding  bool        `json:"rebuilding,omitempty"`
+	BootstrapHost wire.HostID `json:"founder,omitempty"`
 	// Advanced lists the groups of the request of which the host has a later membership.
 	Advanced []wire.GroupID `json:"advanced,omitempty"`
 	// VotesInReplaced says that the host is still a voter in one of the lineages that the asker has replaced.
 	VotesInReplaced bool `json:"votes,omitempty"`
 }
 
-// census is one run. Its zero value has not started.
-type census struct {
+// inventory is one run. Its zero value has not started.
+type inventory struct {
 	// lostHosts are asked, but not awaited.
 	lostHosts    []wire.HostID
 	survey       survey
@@ -58,19 +58,19 @@ type census struct {
 }
 
 // findAnswer returns the latest answer of a host to this run, or nil.
-func (c *census) findAnswer(host *contact) *censusAnswer {
-	if c.survey.firstID == 0 || host.censusID < c.survey.firstID {
+func (c *inventory) findAnswer(host *contact) *inventoryAnswer {
+	if c.survey.firstID == 0 || host.inventoryID < c.survey.firstID {
 		return nil
 	}
-	return host.census
+	return host.inventory
 }
 
-// advanceCensus asks the hosts that have given no evidence yet. It returns the others' answers, and why the census is
+// advanceInventory asks the hosts that have given no evidence yet. It returns the others' answers, and why the inventory is
 // incomplete.
-func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer, err error) {
-	answers = map[wire.HostID]*censusAnswer{}
+func (a *Agent) advanceInventory(c *inventory) (answers map[wire.HostID]*inventoryAnswer, err error) {
+	answers = map[wire.HostID]*inventoryAnswer{}
 	var pending, silent, empty []wire.HostID
-	for _, host := range a.listCensusHosts() {
+	for _, host := range a.listInventoryHosts() {
 		answer := c.findAnswer(a.getContact(host))
 		isEmpty := answer != nil && answer.IsEmpty
 		if answer != nil && !isEmpty && !answer.IsLoading {
@@ -86,7 +86,7 @@ func (a *Agent) advanceCensus(c *census) (answers map[wire.HostID]*censusAnswer,
 			silent = append(silent, host)
 		}
 	}
-	a.advanceSurvey(&c.survey, pending, surveyRequest{Census: &censusRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild}})
+	a.advanceSurvey(&c.survey, pending, surveyRequest{Inventory: &inventoryRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild}})
 	if len(silent) > 0 {
 		err = fmt.Errorf("hosts %v do not answer", silent)
 	}
@@ -103,8 +103,8 @@ func joinReasons(first, second error) error {
 	return fmt.Errorf("%w, and %w", first, second)
 }
 
-// listCensusHosts returns every host that this one knows of, including itself, other than the decommissioned ones.
-func (a *Agent) listCensusHosts() []wire.HostID {
+// listInventoryHosts returns every host that this one knows of, including itself, other than the decommissioned ones.
+func (a *Agent) listInventoryHosts() []wire.HostID {
 	a.rememberHosts(append(a.listKnownHosts(), a.self))
 	if a.server.state != nil {
 		a.rememberHosts(a.server.state.listHosts())
@@ -119,12 +119,12 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 	return sortHosts(slices.AppendSeq(slices.Clone(a.listMemberHosts()), maps.Keys(book)))
 }
 
-// answerCensus adds the answer to m. It includes the addresses of this host's contacts, through which the asker
+// answerInventory adds the answer to m. It includes the addresses of this host's contacts, through which the asker
 // reaches every host of a large cluster.
-func (a *Agent) answerCensus(m *message, asked *censusRequest) {
-	answer := &censusAnswer{
+func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
+	answer := &inventoryAnswer{
 		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(),
-		KnownHosts: newHostSet(a.listCensusHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
+		KnownHosts: newHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
 		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
 	var decommissioned []wire.HostID
@@ -143,7 +143,7 @@ func (a *Agent) answerCensus(m *message, asked *censusRequest) {
 		}
 	}
 	a.addAddresses(m, slices.Concat(a.registry.ListContacts(), a.listMemberHosts()))
-	m.SurveyAnswer.Census = answer
+	m.SurveyAnswer.Inventory = answer
 }
 
 // isCatalogReplicaLoading reports whether this host's copy of the catalog still lacks entries of its own log. That
@@ -173,17 +173,17 @@ func (a *Agent) isCatalogReplicaWorking() bool {
 	return !errors.Is(view.Err, request.ErrHalted) && (!view.IsLeader || !errors.Is(view.Err, snapshot.ErrCorrupt))
 }
 
-// storeCensusAnswer keeps the part of answer that a census needs, which the answers to other surveys do not replace.
-func (a *Agent) storeCensusAnswer(c *contact, answer *surveyAnswer) {
-	received := answer.Census
+// storeInventoryAnswer keeps the part of answer that an inventory needs, which the answers to other surveys do not replace.
+func (a *Agent) storeInventoryAnswer(c *contact, answer *surveyAnswer) {
+	received := answer.Inventory
 	if answer.Rules < currentRules { // an older release answers only that it runs
-		received = &censusAnswer{IsEmpty: c.incarnation == 0}
+		received = &inventoryAnswer{IsEmpty: c.incarnation == 0}
 	}
-	if received == nil || answer.ID <= c.censusID || answer.ID > a.surveys.lastID {
+	if received == nil || answer.ID <= c.inventoryID || answer.ID > a.surveys.lastID {
 		return
 	}
-	c.census = received
-	c.censusID = answer.ID
+	c.inventory = received
+	c.inventoryID = answer.ID
 	if received.IsEmpty {
 		return
 	}

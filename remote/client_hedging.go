@@ -9,9 +9,9 @@ import (
 // A request that takes much longer than usual is also sent to another replica. A host that loses to such a second copy
 // is slow, and is avoided until it answers probes promptly. See journal/suspicion.md.
 const (
-	// A request is overdue after overdueFactor times the median latency, and at least minOverdueDelay.
-	overdueFactor   = 4
-	minOverdueDelay = 10 * time.Millisecond
+	// A request is overdue after hedgeDelayFactor times the median latency, and at least minHedgeDelay.
+	hedgeDelayFactor = 4
+	minHedgeDelay    = 10 * time.Millisecond
 	// The budget grows by one copy for every repliesPerCopy successful replies, up to maxCopyBurst copies.
 	repliesPerCopy, maxCopyBurst = 20, 4096
 	// maxCopyBytes excludes the commands that are slow because of their size.
@@ -20,8 +20,8 @@ const (
 	requiredProbeCount = 8
 )
 
-// secondCopies holds the state of a client's second copies.
-type secondCopies struct {
+// hedgedRequests holds the state of a client's second copies.
+type hedgedRequests struct {
 	// candidates holds first attempts in the order in which they were sent. timer runs while there are any.
 	candidates    fifo.Queue[pendingAttempt]
 	timer         *time.Timer
@@ -29,12 +29,12 @@ type secondCopies struct {
 	credit        int // in replies
 }
 
-func (s *secondCopies) getOverdueDelay() time.Duration {
-	return max(minOverdueDelay, overdueFactor*s.medianLatency)
+func (s *hedgedRequests) getHedgeDelay() time.Duration {
+	return max(minHedgeDelay, hedgeDelayFactor*s.medianLatency)
 }
 
 // recordSuccess adds to the budget, and moves the estimate of the median one step towards latency.
-func (s *secondCopies) recordSuccess(latency time.Duration) {
+func (s *hedgedRequests) recordSuccess(latency time.Duration) {
 	s.credit = min(s.credit+1, repliesPerCopy*maxCopyBurst)
 	if s.medianLatency == 0 {
 		s.medianLatency = latency
@@ -44,14 +44,14 @@ func (s *secondCopies) recordSuccess(latency time.Duration) {
 }
 
 // dropCandidates is for a client whose calls are all done.
-func (s *secondCopies) dropCandidates() {
+func (s *hedgedRequests) dropCandidates() {
 	s.candidates.Drop(s.candidates.GetLength())
 	s.candidates.Shrink()
 	s.timer.Stop()
 }
 
-// allowsSecondCopy reports whether a duplicate of r is cheap, and harmless after r is done.
-func (r *Request) allowsSecondCopy() bool {
+// allowsHedging reports whether a duplicate of r is cheap, and harmless after r is done.
+func (r *Request) allowsHedging() bool {
 	return len(r.Data) <= maxCopyBytes && r.isDuplicateHarmless()
 }
 
@@ -59,27 +59,27 @@ func (r *Request) isDuplicateHarmless() bool {
 	return r.Operation != OperationProposeIdempotent || r.AllowSecondCopy
 }
 
-// scheduleSecondCopy follows the dispatch of a new call.
-func (c *Client) scheduleSecondCopy(call *call, now time.Time) {
-	if call.attemptCount != 1 || !call.request.allowsSecondCopy() {
+// scheduleHedgedRequest follows the dispatch of a new call.
+func (c *Client) scheduleHedgedRequest(call *call, now time.Time) {
+	if call.attemptCount != 1 || !call.request.allowsHedging() {
 		return
 	}
-	s := &c.secondCopies
+	s := &c.hedgedRequests
 	s.candidates.Push(pendingAttempt{call: call, number: 1, sentAt: now})
 	if s.candidates.GetLength() == 1 {
-		s.timer.Reset(s.getOverdueDelay())
+		s.timer.Reset(s.getHedgeDelay())
 	}
 }
 
-// sendSecondCopies sends the copies that are due, as far as the budget allows.
-func (c *Client) sendSecondCopies() {
+// sendHedgedRequests sends the copies that are due, as far as the budget allows.
+func (c *Client) sendHedgedRequests() {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
-	s, now := &c.secondCopies, time.Now()
+	s, now := &c.hedgedRequests, time.Now()
 	for count := 0; s.candidates.GetLength() > 0; count++ {
 		first := s.candidates.GetItems()[0]
 		call := first.call
-		remaining := s.getOverdueDelay() - now.Sub(first.sentAt)
+		remaining := s.getHedgeDelay() - now.Sub(first.sentAt)
 		isWaiting := !call.isDone && call.attemptCount == 1 && call.outstandingCount == 1
 		if count == maxCallsPerLock {
 			s.timer.Reset(0)
@@ -105,14 +105,14 @@ func (c *Client) recordLatency(attempt pendingAttempt, now time.Time) {
 	call := attempt.call
 	latency := now.Sub(attempt.sentAt)
 	// A copy that is itself overdue shows that the group was slow, whichever host answers first.
-	if latency < c.secondCopies.getOverdueDelay() && !call.isDone && attempt.number == 2 && call.outstandingCount == 1 {
+	if latency < c.hedgedRequests.getHedgeDelay() && !call.isDone && attempt.number == 2 && call.outstandingCount == 1 {
 		call.firstTarget.markSlow(now)
 	}
-	c.secondCopies.recordSuccess(latency)
+	c.hedgedRequests.recordSuccess(latency)
 }
 
-func (e *endpoint) recordProbe(isPrompt bool, now time.Time) {
-	if isPrompt {
+func (e *endpoint) recordProbe(isWithinHedgeDelay bool, now time.Time) {
+	if isWithinHedgeDelay {
 		e.remainingProbeCount = max(e.remainingProbeCount-1, 0)
 	} else if e.isSlow() {
 		e.markSlow(now)

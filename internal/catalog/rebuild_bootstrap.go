@@ -11,7 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// The founder of a rebuilt catalog saves its copy, replaces its replica, imports the copy and declares the lost hosts.
+// The bootstrap host of a rebuilt catalog saves its copy, replaces its replica, imports the copy and declares the lost hosts.
 // Only then does it announce the catalog, because the other hosts delete their copies when they hear of it.
 
 // rebuildRequest asks a host to replace the catalog with Lineage. The caller repeats it for as long as it waits.
@@ -20,7 +20,7 @@ type rebuildRequest struct {
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 }
 
-// rebuildLeaseTimeouts is the time, in election timeouts, for which a request keeps the founder working. A founder that
+// rebuildLeaseTimeouts is the time, in election timeouts, for which a request keeps the bootstrap host working. A bootstrap host that
 // resumed much later, after a crash or a stalled disk, could replace a catalog whose hosts have returned.
 const rebuildLeaseTimeouts = 2
 
@@ -30,8 +30,8 @@ type savedCatalog struct {
 	Snapshot []byte            `json:"snapshot,omitempty"`
 }
 
-// founder is a host's progress with a rebuildRequest.
-type founder struct {
+// bootstrapHost is a host's progress with a rebuildRequest.
+type bootstrapHost struct {
 	request        rebuildRequest
 	requestedUntil time.Duration
 	// revision of the registry must be durable before the next step. hasSaved says that it covers the saved copy, and
@@ -75,29 +75,29 @@ func (a *Agent) getRunningCopy() wire.CatalogStamp {
 }
 
 func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest) {
-	f := &a.founder
+	f := &a.bootstrapHost
 	if received.Lineage != a.stored.Catalog.Lineage {
 		a.send(from, &message{IsNotice: true}) // which names the later catalog
 		return
 	}
 	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
-		*f = founder{request: *received}
+		*f = bootstrapHost{request: *received}
 	}
 	f.requestedUntil = a.now + rebuildLeaseTimeouts*a.config.ElectionTimeout
 }
 
 // isRebuildUnfinished reports whether this host's rebuilt or recovered catalog must stay unknown to the cluster.
 func (a *Agent) isRebuildUnfinished() bool {
-	awaitsCensus := a.stored.Recovery != nil && !a.recovery.isCatalogConfirmed && !a.founder.isFinished
+	awaitsInventory := a.stored.Recovery != nil && !a.recovery.isCatalogConfirmed && !a.bootstrapHost.isFinished
 	return a.hasUnannouncedCatalog() &&
-		(awaitsCensus || a.stored.SavedCatalog != nil || a.host.DurableRevision < a.founder.revision)
+		(awaitsInventory || a.stored.SavedCatalog != nil || a.host.DurableRevision < a.bootstrapHost.revision)
 }
 
-// advanceFounder takes the next step of a requested rebuild, or undoes one that is no longer requested.
-func (a *Agent) advanceFounder() {
-	f := &a.founder
+// advanceBootstrapHost takes the next step of a requested rebuild, or undoes one that is no longer requested.
+func (a *Agent) advanceBootstrapHost() {
+	f := &a.bootstrapHost
 	if f.request.Lineage != a.stored.Catalog.Lineage || f.isFinished && !a.hasUnannouncedCatalog() {
-		*f = founder{}
+		*f = bootstrapHost{}
 	}
 	switch {
 	case f.isFinished || a.host.DurableRevision < f.revision:
@@ -145,7 +145,7 @@ func (a *Agent) saveCatalogCopy() *savedCatalog {
 
 // fillRebuiltCatalog proposes one command at a time to the new replica, which nothing else writes to yet.
 func (a *Agent) fillRebuiltCatalog() {
-	f, s := &a.founder, &a.server
+	f, s := &a.bootstrapHost, &a.server
 	if f.proposal != nil && !f.proposal.IsDone() {
 		return
 	}

@@ -63,7 +63,7 @@ func (w *world) wipeRefusedHosts() {
 	for _, h := range w.operator.declaredHosts {
 		isRefusing := func(peer *host) bool {
 			return peer != h && peer.process != nil &&
-				peer.process.runner.registry.CheckGreeting(h.id, h.process.runner.registry.GetGreeting()) != nil
+				peer.process.runner.registry.CheckHandshakeInfo(h.id, h.process.runner.registry.GetHandshakeInfo()) != nil
 		}
 		if w.hasFilledCatalog() && h.process != nil && !h.isLost && slices.ContainsFunc(w.hosts, isRefusing) {
 			w.count("lost host emptied again")
@@ -133,9 +133,9 @@ func (w *world) findUnfinishedOperation() string {
 	content := w.readCatalog()
 	for _, h := range w.hosts {
 		state := content.Hosts[h.id].State
-		if !h.isDecommissioned && (state != catalog.HostActive || content.IsFilling || !h.isInitialized) {
+		if !h.isDecommissioned && (state != catalog.HostActive || content.IsCollectingHostReports || !h.isInitialized) {
 			return fmt.Sprintf("host %d has state %q; initialized: %v; filling: %v",
-				h.id, state, h.isInitialized, content.IsFilling)
+				h.id, state, h.isInitialized, content.IsCollectingHostReports)
 		}
 	}
 	for _, g := range w.groups {

@@ -11,7 +11,7 @@ import (
 
 // shortage arises if another program takes the free space after commands were admitted. Their replicas then postpone
 // their writes, so that the log stays open for the records that free space. See journal/full-disk.md.
-type shortage struct {
+type diskFullState struct {
 	// postponed lists the replicas of which a write did not fit.
 	postponed []*replica
 	// reserveBytes is that of the latest SpaceReport.
@@ -31,7 +31,7 @@ type writeScope struct {
 }
 
 func (l *Loop) getWritableBytes() int64 {
-	return max(l.environment.Space.AvailableBytes+l.disk.shortage.reserveBytes, 0)
+	return max(l.environment.Space.AvailableBytes+l.disk.diskFullState.reserveBytes, 0)
 }
 
 // isShortOfSpace reports whether the changes that wait for the disk may exceed its space.
@@ -60,7 +60,7 @@ func (l *Loop) selectWriteScope(r *replica) writeScope {
 	r.stored.isLogPostponed = !scope.hasLog
 	if (!scope.hasLog || !scope.hasSnapshot) && !r.stored.isPostponed {
 		r.stored.isPostponed = true
-		l.disk.shortage.postponed = append(l.disk.shortage.postponed, r)
+		l.disk.diskFullState.postponed = append(l.disk.diskFullState.postponed, r)
 	}
 	return scope
 }
@@ -72,7 +72,7 @@ func (r *replica) isWaitingForSpace() bool {
 }
 
 func (l *Loop) queuePostponedWrites() {
-	s := &l.disk.shortage
+	s := &l.disk.diskFullState
 	for _, r := range s.postponed {
 		r.stored.isPostponed = false
 		l.queueWrite(r)
@@ -85,8 +85,8 @@ func (l *Loop) withdrawWrite() {
 	d := &l.disk
 	e := &l.environment
 	d.isWriting = false
-	d.shortage.withdrawnUntil = e.Now + e.ElectionTimeout
-	e.Space.AvailableBytes = min(e.Space.AvailableBytes, -d.shortage.reserveBytes)
+	d.diskFullState.withdrawnUntil = e.Now + e.ElectionTimeout
+	e.Space.AvailableBytes = min(e.Space.AvailableBytes, -d.diskFullState.reserveBytes)
 	l.updateDiskFull()
 	e.WithdrawBatchWrite()
 	l.peers.WithdrawWrite()

@@ -11,9 +11,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// FetchGreeting sends greeting in a handshake to peer at address, and returns that of the reply. It calls none of the
-// functions of Config that receive a greeting or a failure, and closes the connection.
-func (t *Transport) FetchGreeting(ctx context.Context, peer wire.HostID, address string, greeting []byte) ([]byte, error) {
+// FetchHandshakeInfo sends handshake info in a handshake to peer at address, and returns that of the reply. It calls none of the
+// functions of Config that receive a handshake info or a failure, and closes the connection.
+func (t *Transport) FetchHandshakeInfo(ctx context.Context, peer wire.HostID, address string, handshakeInfo []byte) ([]byte, error) {
 	config := &t.config
 	if err := CheckAddress(address, config.isLoopbackOnly()); err != nil {
 		return nil, err
@@ -39,11 +39,11 @@ func (t *Transport) FetchGreeting(ctx context.Context, peer wire.HostID, address
 	}
 	request := hello{
 		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: peer, lane: dialer.lane,
-		greeting: string(greeting),
+		handshakeInfo: string(handshakeInfo),
 	}
 	if _, err := stream.Write(request.encode()); err != nil {
 		return nil, err
 	}
 	response, err := readReply(stream)
-	return []byte(response.greeting), cmp.Or(err, response.checkFields(request.versions))
+	return []byte(response.handshakeInfo), cmp.Or(err, response.checkFields(request.versions))
 }
