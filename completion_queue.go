@@ -65,7 +65,7 @@ func (q *CompletionQueue[T]) Propose(group *Group, data []byte, tag T) {
 		return
 	}
 	item := q.acquireItem(group, tag)
-	item.call = group.newProposal(wire.EntryCommand, data, 0)
+	item.call = group.newProposal(wire.EntryCommand, data)
 	group.replica.Submit(item.call)
 	item.call.SetListener(item)
 }

@@ -16,7 +16,18 @@ import (
 )
 
 // Group is this host's replica of one group, from [Host.StartGroup] to [Group.Stop].
+//
+// A call that can change the group is fenced like [Term.Propose] if its handle is from [Term.Group], or if its context
+// derives from a job's context or a [Term.Context] of this group. Those calls are the proposals, session calls,
+// membership changes, step-downs and leadership transfers.
 type Group struct {
+	*groupState
+	// run fences the calls of a handle from Term.Group, and is nil in any other handle.
+	run *job.Run
+}
+
+// groupState is what all handles of one replica share.
+type groupState struct {
 	host       *Host
 	handle     *task.Group
 	replica    *host.Replica
@@ -30,11 +41,11 @@ type Group struct {
 }
 
 func newGroup(h *Host, config *GroupConfig) *Group {
-	g := &Group{host: h, machine: config.StateMachine}
+	g := &Group{groupState: &groupState{host: h, machine: config.StateMachine}}
 	var jobs []job.Job
 	for _, spec := range config.Jobs {
 		jobs = append(jobs, job.Job{Name: spec.Name, Run: func(run *job.Run) error {
-			return spec.Run(run.Context, &Term{group: g, run: run})
+			return spec.Run(run.Context, g.newTerm(run))
 		}})
 	}
 	g.createReplica(&host.ReplicaConfig{
@@ -48,7 +59,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 }
 
 func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
-	g := &Group{host: h}
+	g := &Group{groupState: &groupState{host: h}}
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.CatalogGroup, StateMachine: state, Extensions: apply.Extensions{Hasher: state},
 	})
@@ -77,14 +88,14 @@ func (g *Group) StepDown(ctx context.Context) error {
 	if !view.IsLeader {
 		call.Abort(ErrTermEnded)
 	}
-	_, err := g.call(ctx, call)
+	_, err := g.call(ctx, g.fenceByHandle(call))
 	return err
 }
 
 // TransferLeadership makes the voter on target the leader. It works on any replica, and has the time bound of
 // [Group.Propose]. Leader balancing does not undo it.
 func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
-	call := g.newRequest(request.KindTransfer)
+	call := g.fenceByHandle(g.newRequest(request.KindTransfer))
 	call.Argument = uint64(target)
 	if target == 0 {
 		call.Abort(fmt.Errorf("%w: target is 0", ErrInvalidChange))

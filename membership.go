@@ -21,21 +21,21 @@ import (
 // Membership calls are idempotent, work on any replica, and have the time bound and the errors of [Group.Propose].
 // They take effect one at a time.
 func (g *Group) AddMember(ctx context.Context, id HostID) error {
-	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, id))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, id))
 }
 
 // AddNonVoter makes the replica on host id a permanent non-voter: it receives and applies the log, serves reads and
 // forwards proposals, and counts for no majority. A voter is demoted, under the conditions of [Group.RemoveMember]. A
 // learner's promotion is canceled, with any replacement that it was due to make.
 func (g *Group) AddNonVoter(ctx context.Context, id HostID) error {
-	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAddNonVoter, 0, id))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAddNonVoter, id))
 }
 
 // RemoveMember removes the replica on host id. The removal waits, and times out, while the remaining voters lack a
 // healthy majority. Once the call has returned nil, the group no longer needs that host, whose replica keeps its data
 // until [Host.DeleteGroup].
 func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
-	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeRemove, 0, id))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeRemove, id))
 }
 
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
@@ -43,7 +43,7 @@ func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 // due to replace another voter. If old is a non-voter, it is removed at once, and a new member becomes a non-voter.
 // If replacement is a voter already, the call only removes old.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
-	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, 0, replacement, old))
+	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, replacement, old))
 }
 
 func init() {
@@ -66,7 +66,7 @@ func (g *Group) replaceWithoutVoterLoss(ctx context.Context, old, replacement Ho
 		}
 		err := fmt.Errorf("%w: host %d does not know the members of group %d", ErrInvalidChange, g.host.ID(), g.ID())
 		if index := checked.Position.Index; index != 0 {
-			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeAdd, 0, index, replacement, old))
+			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeAdd, index, replacement, old))
 		}
 		if !errors.Is(err, ErrInvalidChange) {
 			return err
@@ -79,36 +79,31 @@ func (g *Group) replaceWithoutVoterLoss(ctx context.Context, old, replacement Ho
 
 // AddMember is [Group.AddMember], fenced by the term.
 func (t *Term) AddMember(ctx context.Context, id HostID) error {
-	return t.changeMembership(ctx, wire.ChangeAdd, id)
+	return t.group.AddMember(ctx, id)
 }
 
 // AddNonVoter is [Group.AddNonVoter], fenced by the term.
 func (t *Term) AddNonVoter(ctx context.Context, id HostID) error {
-	return t.changeMembership(ctx, wire.ChangeAddNonVoter, id)
+	return t.group.AddNonVoter(ctx, id)
 }
 
 // RemoveMember is [Group.RemoveMember], fenced by the term.
 func (t *Term) RemoveMember(ctx context.Context, id HostID) error {
-	return t.changeMembership(ctx, wire.ChangeRemove, id)
+	return t.group.RemoveMember(ctx, id)
 }
 
 // ReplaceMember is [Group.ReplaceMember], fenced by the term.
 func (t *Term) ReplaceMember(ctx context.Context, old, replacement HostID) error {
-	return t.changeMembership(ctx, wire.ChangeAdd, replacement, old)
-}
-
-func (t *Term) changeMembership(ctx context.Context, kind wire.ChangeKind, hosts ...HostID) error {
-	return t.group.changeMembership(ctx, t.checkActive(t.group.newChange(ctx, kind, t.Number(), hosts...)))
+	return t.group.ReplaceMember(ctx, old, replacement)
 }
 
 // newChange returns the proposal of a change. hosts holds its Host and then its Replaces, as far as kind uses them.
-// fence is zero or the only term in which the change may be appended.
-func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, fence uint64, hosts ...HostID) *request.Request {
-	return g.newConditionalChange(ctx, kind, fence, 0, hosts...)
+func (g *Group) newChange(ctx context.Context, kind wire.ChangeKind, hosts ...HostID) *request.Request {
+	return g.newConditionalChange(ctx, kind, 0, hosts...)
 }
 
 // newConditionalChange is newChange with a wire.MembershipChange.BaseIndex.
-func (g *Group) newConditionalChange(ctx context.Context, kind wire.ChangeKind, fence, baseIndex uint64, hosts ...HostID) *request.Request {
+func (g *Group) newConditionalChange(ctx context.Context, kind wire.ChangeKind, baseIndex uint64, hosts ...HostID) *request.Request {
 	var ids [2]wire.HostID
 	var err error
 	for i, id := range hosts {
@@ -118,7 +113,7 @@ func (g *Group) newConditionalChange(ctx context.Context, kind wire.ChangeKind, 
 		}
 	}
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1], BaseIndex: baseIndex}
-	call := g.newProposal(wire.EntryMembership, change.AppendTo(nil), fence)
+	call := g.newProposal(wire.EntryMembership, change.AppendTo(nil))
 	needsAddress := kind == wire.ChangeAdd || kind == wire.ChangeAddNonVoter
 	if err == nil && needsAddress && !g.host.findAddress(ctx, hosts[0]) {
 		err = g.host.newNoAddressError(hosts[0])
@@ -176,7 +171,7 @@ func (g *Group) startPromotion() {
 // promoteMembers is the built-in job that turns caught-up learners, and replicas that have taken a new id, into voters.
 func promoteMembers(ctx context.Context, term *Term) {
 	for ctx.Err() == nil && term.group.handle.GetView().HasPromotable {
-		if err := term.changeMembership(ctx, wire.ChangePromote); err != nil && !errors.Is(err, ErrTimeout) {
+		if err := term.group.changeMembership(ctx, term.group.newChange(ctx, wire.ChangePromote)); err != nil && !errors.Is(err, ErrTimeout) {
 			// The group is overloaded or closing.
 			select {
 			case <-time.After(promotionRetryDelay.ToDuration(term.group.host.config.ElectionTimeout)):

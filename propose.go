@@ -14,7 +14,7 @@ import (
 // It works on any replica, and waits through elections and transfers. It returns within two election timeouts, or
 // when ctx is done. The result's Outcome then says what is certain, and the error gives the cause.
 func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
-	return g.call(ctx, g.newProposal(wire.EntryCommand, data, 0))
+	return g.call(ctx, g.newProposal(wire.EntryCommand, data))
 }
 
 // ProposeAsync is [Group.Propose] without the wait. Proposals that overlap a leader change may commit in another order
@@ -24,13 +24,13 @@ func (g *Group) ProposeAsync(data []byte) *Future {
 		return &g.refusal
 	}
 	future := &Future{group: g}
-	g.prepareProposal(&future.request, wire.EntryCommand, data, 0)
+	g.prepareProposal(&future.request, wire.EntryCommand, data)
 	return g.submit(future)
 }
 
 // refuseEarly reports whether congestion refuses an asynchronous proposal of data, whose result is then g.refusal.
 func (g *Group) refuseEarly(data []byte) bool {
-	return len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data)
+	return g.run == nil && len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data)
 }
 
 // ReadBarrier returns once this replica has applied every entry that was committed before the call, so that reading
@@ -60,19 +60,18 @@ func (g *Group) newRequest(kind request.Kind) *request.Request {
 }
 
 // newProposal is prepareProposal for a pooled request, whose reference the caller passes on as after newRequest.
-func (g *Group) newProposal(kind wire.EntryKind, data []byte, fence uint64) *request.Request {
-	return g.prepareProposal(request.Acquire(), kind, data, fence)
+func (g *Group) newProposal(kind wire.EntryKind, data []byte) *request.Request {
+	return g.prepareProposal(request.Acquire(), kind, data)
 }
 
-// prepareProposal fills and returns the empty call, which fails at once if data is too large. fence is zero or the only
-// term in which the proposal may be appended. Data is copied on submission.
-func (g *Group) prepareProposal(call *request.Request, kind wire.EntryKind, data []byte, fence uint64) *request.Request {
+// prepareProposal fills and returns the empty call, which fails at once if data is too large. Data is copied on submission.
+func (g *Group) prepareProposal(call *request.Request, kind wire.EntryKind, data []byte) *request.Request {
 	call.Kind, call.StartedAt = request.KindPropose, g.host.engine.GetTime()
-	call.EntryKind, call.Data, call.Fence = kind, data, fence
+	call.EntryKind, call.Data = kind, data
 	if limit := g.host.config.MaxEntryBytes; len(data) > limit && kind == wire.EntryCommand {
 		call.Abort(fmt.Errorf("%w: %d bytes exceed Config.MaxEntryBytes (%d)", ErrTooLarge, len(data), limit))
 	}
-	return call
+	return g.fenceByHandle(call)
 }
 
 // submit starts an asynchronous call.
@@ -95,6 +94,9 @@ func (g *Group) call(ctx context.Context, call *request.Request) (Result, error)
 func (g *Group) callUnclassified(ctx context.Context, call *request.Request) request.Result {
 	if ctx.Err() != nil {
 		call.Abort(getContextError(ctx))
+	}
+	if call.Kind == request.KindPropose || call.Kind == request.KindStepDown || call.Kind == request.KindTransfer {
+		g.fenceByContext(ctx, call)
 	}
 	g.replica.Submit(call)
 	return g.waitForResult(ctx, call)

@@ -89,7 +89,7 @@ func newSessionCommand(client ClientID, sequence uint64, data []byte) session.Op
 
 // prepareSessionProposal applies the size limit of a plain proposal to the operation's Data.
 func (g *Group) prepareSessionProposal(call *request.Request, operation session.Operation) *request.Request {
-	g.prepareProposal(call, wire.EntryCommand, operation.Data, 0)
+	g.prepareProposal(call, wire.EntryCommand, operation.Data)
 	if err := operation.Validate(); err != nil {
 		call.Abort(fmt.Errorf("%w: %w", ErrInvalidSession, err))
 	}

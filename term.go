@@ -27,32 +27,36 @@ type Job struct {
 // Term is a handle on one term of leadership. Its proposals are appended by this replica while it leads that term, or
 // never: they are not forwarded, and not proposed again. A call made after [Term.Context] is done is [NotLeader].
 type Term struct {
-	group *Group
-	run   *job.Run
+	group Group
+}
+
+func (g *Group) newTerm(run *job.Run) *Term {
+	return &Term{group: Group{groupState: g.groupState, run: run}}
 }
 
 // CurrentTerm returns the term that this replica leads, once it has applied every entry of earlier terms.
-// It is for request handlers that need a fenced, leader-only proposal.
+// It is for request handlers that need a fenced, leader-only proposal. A handle from [Term.Group] returns no later term.
 func (g *Group) CurrentTerm() (*Term, bool) {
 	run := g.supervisor.GetDetachedRun()
-	if run == nil {
+	if run == nil || g.run != nil && g.run.Leadership != run.Leadership {
 		return nil, false
 	}
-	return &Term{group: g, run: run}, true
+	return g.newTerm(run), true
 }
 
 // Number returns the Raft term. It rises with every leadership, so outside systems can use it as a fencing token.
 // A group counts from 1 again only if all its data and every copy of the catalog are lost.
-func (t *Term) Number() uint64 { return t.run.Leadership.Term }
+func (t *Term) Number() uint64 { return t.group.run.Leadership.Term }
 
-// Group returns the replica that leads the term. Its calls are not fenced.
-func (t *Term) Group() *Group { return t.group }
+// Group returns a handle on the replica whose calls are fenced by the term; see [Group]. It is another pointer than
+// the one that [Host.StartGroup] has returned.
+func (t *Term) Group() *Group { return &t.group }
 
 // Context is done when the term has ended, or when the job that holds this handle has failed.
-func (t *Term) Context() context.Context { return t.run.Context }
+func (t *Term) Context() context.Context { return t.group.run.Context }
 
 // StartedAt returns the time at which the term's jobs were started.
-func (t *Term) StartedAt() time.Time { return t.run.Leadership.StartedAt }
+func (t *Term) StartedAt() time.Time { return t.group.run.Leadership.StartedAt }
 
 // Status returns the replica's current status, which may be of a later term.
 func (t *Term) Status() Status { return t.group.Status() }
@@ -68,7 +72,7 @@ func (t *Term) MinAppVersion() uint64 { return t.group.handle.GetView().MinAppVe
 // It fails with [ErrAppVersion] while [Term.MinAppVersion] is below version, and otherwise like [Term.Propose].
 func (t *Term) RequireAppVersion(ctx context.Context, version uint64) error {
 	operation := session.Operation{Kind: session.KindRequireVersion, Argument: version}
-	call := t.newProposal(wire.EntrySession, operation.Encode())
+	call := t.group.newProposal(wire.EntrySession, operation.Encode())
 	if lowest := t.MinAppVersion(); lowest < version {
 		call.Abort(fmt.Errorf("%w: version is %d, but a member has %d", ErrAppVersion, version, lowest))
 	}
@@ -79,24 +83,20 @@ func (t *Term) RequireAppVersion(ctx context.Context, version uint64) error {
 // Go starts a child of the job. The job's run lasts until its children have returned, and fails if one of them does.
 // On a handle from [Group.CurrentTerm] the child is supervised like a job of its own, for this term only, and its
 // context ends when it returns. Go does nothing once [Term.Context] is done.
-func (t *Term) Go(name string, run func(ctx context.Context) error) { t.run.Go(name, run) }
+func (t *Term) Go(name string, run func(ctx context.Context) error) { t.group.run.Go(name, run) }
 
 // Propose is [Group.Propose], fenced by the term.
 func (t *Term) Propose(ctx context.Context, data []byte) (Result, error) {
-	return t.group.call(ctx, t.newProposal(wire.EntryCommand, data))
+	return t.group.Propose(ctx, data)
 }
 
 // ProposeAsync is [Term.Propose] without the wait. Proposals are appended in the order of the calls.
-func (t *Term) ProposeAsync(data []byte) *Future {
-	future := &Future{group: t.group}
-	t.checkActive(t.group.prepareProposal(&future.request, wire.EntryCommand, data, t.Number()))
-	return t.group.submit(future)
-}
+func (t *Term) ProposeAsync(data []byte) *Future { return t.group.ProposeAsync(data) }
 
 // Barrier returns once the term's earlier proposals are applied and a majority has confirmed the leadership.
 // It has the time bound and the errors of [Term.Propose].
 func (t *Term) Barrier(ctx context.Context) error {
-	result, err := t.group.call(ctx, t.newProposal(wire.EntryNoop, nil))
+	result, err := t.group.call(ctx, t.group.newProposal(wire.EntryNoop, nil))
 	// A successor may have committed the entry.
 	if view := t.group.handle.GetView(); err == nil && (!view.IsLeader || view.Term != result.Term) {
 		return joinOutcomeAndCause(request.Unknown, ErrTermEnded)
@@ -110,7 +110,7 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 	if len(batch) == 0 {
 		return nil, nil
 	}
-	g := t.group
+	g := &t.group
 	calls := make([]*request.Request, len(batch))
 	var refusal error
 	if ctx.Err() != nil {
@@ -125,7 +125,8 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 			ErrTooLarge, size, limit)
 	}
 	for i, data := range batch {
-		calls[i] = t.newProposal(wire.EntryCommand, data)
+		calls[i] = g.newProposal(wire.EntryCommand, data)
+		g.fenceByContext(ctx, calls[i])
 		calls[i].Retain() // never released, because the members of a batch refer to each other
 		calls[i].StartedAt = calls[0].StartedAt
 		if refusal == nil {
@@ -150,16 +151,4 @@ func (t *Term) ProposeBatch(ctx context.Context, batch [][]byte) ([]Result, erro
 		}
 	}
 	return results, firstErr
-}
-
-func (t *Term) newProposal(kind wire.EntryKind, data []byte) *request.Request {
-	return t.checkActive(t.group.newProposal(kind, data, t.Number()))
-}
-
-// checkActive fails call if the handle's context is done. The loop checks the term again when it appends.
-func (t *Term) checkActive(call *request.Request) *request.Request {
-	if t.run.Context.Err() != nil {
-		call.Abort(ErrTermEnded)
-	}
-	return call
 }

@@ -155,15 +155,28 @@ func (c *Client) Close() error {
 
 // Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
 // for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
-func (c *Client) Send(request Request, done func(Response)) { c.startCall(request, done) }
+func (c *Client) Send(request Request, done func(Response)) {
+	c.startCall(&call{request: request, done: done})
+}
 
-// Do sends request and waits for its final result, or until ctx is done.
+// Do sends request and waits for its final result, or until ctx is done. With the context of a leader job, a proposal to
+// that job's own group fails with [ErrInvalidRequest], because only the job's [termraft.Term] can fence it.
 func (c *Client) Do(ctx context.Context, request Request) Response {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err == nil {
+		err = c.refuseProposalOfJob(ctx, &request)
+	}
+	if err != nil {
 		return Response{Reply: newFailure(termraft.NotLeader, err), Request: request}
 	}
+	return c.runCall(ctx, &call{request: request})
+}
+
+// runCall starts call and waits for its final result, or until ctx is done.
+func (c *Client) runCall(ctx context.Context, call *call) Response {
 	responses := make(chan Response, 1)
-	call := c.startCall(request, func(response Response) { responses <- response })
+	call.done = func(response Response) { responses <- response }
+	c.startCall(call)
 	select {
 	case response := <-responses:
 		return response

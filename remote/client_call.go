@@ -111,8 +111,8 @@ func (c *Client) unlockAndRunCallbacks() {
 	callbackPool.Put(batch)
 }
 
-func (c *Client) startCall(request Request, done func(Response)) *call {
-	started := &call{request: request, done: done, startedAt: time.Now(), outcome: termraft.NotLeader}
+func (c *Client) startCall(started *call) {
+	started.startedAt, started.outcome = time.Now(), termraft.NotLeader
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	c.inFlightCount++
@@ -121,7 +121,6 @@ func (c *Client) startCall(request Request, done func(Response)) *call {
 	} else {
 		c.enqueueCall(started)
 	}
-	return started
 }
 
 func (c *Client) admitCall(call *call) (err error) {
@@ -131,7 +130,10 @@ func (c *Client) admitCall(call *call) (err error) {
 	case c.inFlightCount > c.config.MaxInFlight:
 		return fmt.Errorf("%w: the client has MaxInFlight = %d requests", termraft.ErrOverloaded, c.config.MaxInFlight)
 	}
-	if call.opcode, err = selectOpcode(&call.request); err == nil {
+	if call.opcode != opcodeProbe {
+		call.opcode, err = selectOpcode(&call.request)
+	}
+	if err == nil {
 		call.route = c.getRoute(call.request.Group, call.startedAt)
 	}
 	return err

@@ -82,7 +82,8 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		Histories: h.Registry,
 	}
 	r.Supervisor = job.NewSupervisor(job.Config{
-		Jobs: config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),
+		Group: job.GroupName{ClusterID: h.config.ClusterID, ID: config.ID},
+		Jobs:  config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),
 		Counters: &h.JobCounters, Label: fmt.Sprintf("host %d group %d", h.config.HostID, config.ID),
 	})
 	return r

@@ -27,6 +27,7 @@ type Job struct {
 
 // Leadership is one term's leadership, from the apply of its first entry to its end.
 type Leadership struct {
+	Group     GroupName
 	Term      uint64
 	StartedAt time.Time
 	context   context.Context
@@ -53,6 +54,7 @@ type Counters struct {
 
 // Config configures a Supervisor.
 type Config struct {
+	Group           GroupName
 	Jobs            []Job
 	ElectionTimeout time.Duration
 	// Label identifies the host and the group in goroutine profiles.
@@ -86,6 +88,9 @@ func NewSupervisor(config Config) *Supervisor {
 	return &Supervisor{config: config, isActive: make([]bool, len(config.Jobs)), statuses: statuses}
 }
 
+// GetGroup returns Config.Group.
+func (s *Supervisor) GetGroup() GroupName { return s.config.Group }
+
 // Refresh cancels the current term if it has ended, and starts the next if there is one. It never blocks.
 func (s *Supervisor) Refresh() {
 	s.mutex.Lock()
@@ -105,8 +110,8 @@ func (s *Supervisor) refresh() {
 	if term == 0 {
 		return
 	}
-	s.current = &Leadership{Term: term, StartedAt: time.Now()}
-	s.current.context, s.current.cancel = context.WithCancelCause(context.Background())
+	s.current = &Leadership{Group: s.config.Group, Term: term, StartedAt: time.Now()}
+	s.current.context, s.current.cancel = context.WithCancelCause(context.WithValue(context.Background(), leadershipKey{}, s.current))
 	for i, isActive := range s.isActive {
 		if !isActive {
 			s.isActive[i] = true

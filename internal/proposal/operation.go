@@ -115,6 +115,13 @@ func (t *Tracker) advanceTransfer(o *operation) bool {
 	if leader == 0 {
 		return true
 	}
+	if fence := o.request.Fence; fence != 0 && fence != t.raft.GetLeaderTerm() {
+		// A fenced transfer asks no later leader. Only the first outcome of a request counts.
+		if leader != target {
+			o.request.Abort(request.ErrTermEnded)
+		}
+		return false
+	}
 	o.hasSeenOtherLeader = o.hasSeenOtherLeader || leader != target
 	isDue := o.requestedTerm != term
 	o.requestedTerm = term

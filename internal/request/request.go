@@ -96,6 +96,14 @@ func (r *Request) HasDeadline() bool {
 	return r.Kind != KindWaitApplied && r.Kind != KindSnapshot && r.Kind != KindStop
 }
 
+// RequireTerm sets Fence before the request is submitted. It ends a request that is fenced to another term already.
+func (r *Request) RequireTerm(term uint64) {
+	if r.Fence != 0 && r.Fence != term {
+		r.Abort(ErrTermEnded)
+	}
+	r.Fence = term
+}
+
 // IsDone reports whether the request has its result.
 func (r *Request) IsDone() bool { return r.done.Load() }
 

@@ -55,7 +55,7 @@ type fixture struct {
 	logs    logBuffer
 	// prepare, if set, is called on each new state machine.
 	prepare atomic.Pointer[func(*machine)]
-	leaders sync.Map // from [2]uint64{group, term} to *termraft.Group
+	leaders sync.Map // from [2]uint64{group, term} to *termraft.Term
 }
 
 // runCluster runs test in parallel with other tests.
@@ -139,7 +139,7 @@ func (c *fixture) newMachine() *machine {
 func (c *fixture) newJobs(m *machine) []termraft.Job {
 	jobs := makeJobs("leader check", func(_ context.Context, term *termraft.Term) error {
 		key := [2]uint64{uint64(term.Group().ID()), term.Number()}
-		if _, isKnown := c.leaders.LoadOrStore(key, term.Group()); isKnown {
+		if _, isKnown := c.leaders.LoadOrStore(key, term); isKnown {
 			c.t.Errorf("term %d of group %d has started twice", key[1], key[0])
 		}
 		return nil

@@ -32,7 +32,7 @@ func TestJobRunsOnlyOnTheLeaderAndEndsWithItsTerm(t *testing.T) {
 			synctest.Wait()
 			term := current.Load()
 			expectEqual(t, "running jobs", runningCount.Load(), 1)
-			expectEqual(t, "Group", term.Group(), replica)
+			expectEqual(t, "state machine of Group", term.Group().GetStateMachine(), replica.GetStateMachine())
 			expectEqual(t, "Number", term.Number(), term.Status().Term)
 			expectTrue(t, !term.StartedAt().Before(startedAt) && !term.StartedAt().After(time.Now()), "StartedAt is wrong")
 		}
