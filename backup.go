@@ -116,7 +116,7 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 		err = h.core.GatherBackup(ctx, backup.Config{
 			Header: storage.BackupHeader{
 				ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
-				IsComplete: isComplete,
+				IsComplete: isComplete, IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(),
 			},
 			AllowStale: options.AllowStale,
 			HandleGroup: func(group *storage.BackupGroup) {

@@ -27,6 +27,8 @@ var (
 	// ErrTimeout says that the call reached its deadline, which is early enough for it to return within two election
 	// timeouts.
 	ErrTimeout = request.ErrTimeout
+	// ErrUpgradeNotFinalized says that the operation needs this release on every host, and [Host.FinalizeUpgrade].
+	ErrUpgradeNotFinalized = wire.ErrUpgradeNotFinalized
 	// ErrTermEnded says that the [Term] of the call has ended, or that the replica does not lead.
 	ErrTermEnded = request.ErrTermEnded
 	// ErrOverloaded says that the group has used its share of [Config].MaxPendingBytes, here or on its leader, or that

@@ -200,6 +200,9 @@ func (a *Agent) isInitialized() bool { return a.host.Incarnation != 0 }
 func (a *Agent) observeHost(host loop.HostSummary) {
 	previous := a.host
 	a.host = host
+	if host.IsProtocol6Finalized {
+		a.registry.isProtocol6Finalized.Store(true)
+	}
 	if host.HasDiskFault != previous.HasDiskFault {
 		a.expeditePoll()
 	}

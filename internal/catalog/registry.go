@@ -43,6 +43,8 @@ type Registry struct {
 	previousProcess uint64
 	// catalogState is that of this host's replica of the catalog, or nil.
 	catalogState atomic.Pointer[State]
+	// isProtocol6Finalized is the durable wire.HostState.IsProtocol6Finalized.
+	isProtocol6Finalized atomic.Bool
 }
 
 // RegistryConfig holds the settings of a Registry.
@@ -165,6 +167,9 @@ func decodeRegistry(state *wire.HostState) (registryContent, error) {
 			return content, fmt.Errorf("decode the stored cluster state: %w", err)
 		}
 	}
+	if state.IsProtocol6Finalized { // an offline command may have set it
+		content.MinProtocolVersion = max(content.MinProtocolVersion, protocol6Rules)
+	}
 	return content, nil
 }
 
@@ -188,6 +193,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	r := &Registry{
 		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]process{},
 	}
+	r.isProtocol6Finalized.Store(state.IsProtocol6Finalized)
 	r.previousProcess, r.content.Process = content.Process, config.Process
 	r.compareAddresses()
 	r.content.PreparedMoveID = 0
@@ -238,7 +244,8 @@ func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
 	return loop.StoreRegistry{
 		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
-		IsUpgradeFinalized: r.content.MinProtocolVersion >= currentRules,
+		IsUpgradeFinalized:   r.content.MinProtocolVersion >= protocol5Rules,
+		IsProtocol6Finalized: r.content.MinProtocolVersion >= protocol6Rules,
 	}, true
 }
 

@@ -1,7 +1,16 @@
 package catalog
 
-// currentRules is the protocol version that introduced this build's rules for applying commands.
-const currentRules = 5
+import (
+	"bytes"
+	"encoding/json"
+)
+
+// Each set of rules for applying commands has the number of the protocol version that introduced it.
+const (
+	protocol5Rules = 5
+	protocol6Rules = 6
+	currentRules   = protocol6Rules
+)
 
 // versioning selects the rules of a command. Replicas of two releases apply one log during a rolling upgrade, so a
 // changed rule takes effect only once the log itself shows that no older host can take part.
@@ -13,7 +22,22 @@ type versioning struct {
 }
 
 // hasCurrentRules reports whether the rules that protocol version 5 has added or changed apply to the command.
-func (v versioning) hasCurrentRules() bool { return v.Rules >= currentRules }
+func (v versioning) hasCurrentRules() bool { return v.Rules >= protocol5Rules }
+
+// hasProtocol6Rules reports whether the rules that protocol version 6 has added or changed apply to the command.
+func (v versioning) hasProtocol6Rules() bool { return v.Rules >= protocol6Rules }
+
+// decodeCommand decodes an entry of the catalog. From protocol version 6 on, every field of a command is required: a
+// replica that skipped one would diverge.
+func decodeCommand(data []byte) (c command, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err = decoder.Decode(&c); err != nil && !c.hasProtocol6Rules() {
+		c = command{}
+		err = json.Unmarshal(data, &c)
+	}
+	return c, err
+}
 
 func (a *Agent) getVersioning() versioning {
 	v := versioning{Rules: currentRules}
@@ -38,4 +62,4 @@ func (s *State) selectRules(c *command) {
 }
 
 // IsUpgradeFinalized reports whether this host knows that the cluster refuses releases with older rules.
-func (r *Registry) IsUpgradeFinalized() bool { return r.GetMinProtocolVersion() >= currentRules }
+func (r *Registry) IsUpgradeFinalized() bool { return r.GetMinProtocolVersion() >= protocol5Rules }

@@ -30,7 +30,7 @@ func TestSelectRules(t *testing.T) {
 		state := State{stateContent: stateContent{Version: test.version, MinProtocolVersion: test.minVersion}}
 		c := command{CatalogLineage: test.lineage, versioning: test.versioning}
 		state.selectRules(&c)
-		if c.hasCurrentRules() != test.expectsCurrentRules {
+		if c.hasProtocol6Rules() != test.expectsCurrentRules {
 			t.Errorf("%s: rules version %d, expected current rules: %t", test.name, c.Rules, test.expectsCurrentRules)
 		}
 	}

@@ -67,8 +67,8 @@ func newState(onChange func()) *State {
 
 // Apply implements apply.StateMachine.
 func (s *State) Apply(_ wire.Position, data []byte) any {
-	var c command
-	if err := json.Unmarshal(data, &c); err != nil {
+	c, err := decodeCommand(data)
+	if err != nil {
 		panic(fmt.Errorf("decode catalog command: %w", err)) // halts this replica; skipping the entry would diverge
 	}
 	defer s.onChange()

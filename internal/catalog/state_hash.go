@@ -19,7 +19,7 @@ type groupHashes struct {
 //
 // The apply worker calls it, and nothing else changes the state, so it needs no lock.
 func (s *State) HashState() uint64 {
-	if s.MinProtocolVersion < currentRules {
+	if s.MinProtocolVersion < protocol5Rules {
 		return 0
 	}
 	cache := &s.groupHashes

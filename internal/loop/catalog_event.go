@@ -53,6 +53,8 @@ type StoreRegistry struct {
 	Stamp       wire.CatalogStamp
 	// IsUpgradeFinalized is that of raft.Environment.
 	IsUpgradeFinalized bool
+	// IsProtocol6Finalized says that the minimum protocol version in Data is at least 6.
+	IsProtocol6Finalized bool
 }
 
 func (event StoreRegistry) handle(l *Loop) {
@@ -61,6 +63,9 @@ func (event StoreRegistry) handle(l *Loop) {
 	}
 	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
+	if event.IsProtocol6Finalized {
+		l.peers.FinalizeProtocol6()
+	}
 	l.environment.IsUpgradeFinalized = event.IsUpgradeFinalized
 }
 

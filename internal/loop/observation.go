@@ -73,6 +73,8 @@ type HostSummary struct {
 	HasHadLeader bool
 	// DurableRevision is the Revision of the last StoreRegistry that is on disk.
 	DurableRevision uint64
+	// IsProtocol6Finalized is raft.Environment.IsProtocol6Finalized.
+	IsProtocol6Finalized bool
 	// HasDiskFault says that writes fail or stall.
 	HasDiskFault bool
 	// Condition is nil until the first tick.
@@ -153,6 +155,7 @@ func (l *Loop) summarizeHost() {
 		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
 		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
 		HasDiskFault: l.environment.DiskFaulty, Condition: l.condition.latest, HasHadLeader: l.cluster.hasHadLeader,
+		IsProtocol6Finalized: l.environment.IsProtocol6Finalized,
 	}
 	if summary.Incarnation != 0 && !l.cluster.hasJoined {
 		l.cluster.hasJoined = true

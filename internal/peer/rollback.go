@@ -21,6 +21,8 @@ type identity struct {
 	// The revisions are those of state.Registry, of the one in the batch in flight, and of the one on disk.
 	revision, submittedRevision, durableRevision uint64
 	isRegistryDirty                              bool
+	// hasSubmittedFinalization is state.IsProtocol6Finalized of the last batch with a host state.
+	hasSubmittedFinalization bool
 	// submitted and durable are batch sequences. Batches that hold only peer states do not advance them, or two idle
 	// hosts would keep each other writing.
 	submitted, durable uint64
@@ -66,6 +68,7 @@ func NewTable(
 	}
 	own.state.Boots = append(boots, wire.Boot{ID: t.boot, StartSequence: stored.Sequence})
 	own.directory = own.state.GetDirectoryID()
+	e.IsProtocol6Finalized = own.state.IsProtocol6Finalized
 	t.beginVerification(contacts)
 	for _, state := range stored.Peers {
 		p := t.GetPeer(e.GetLink(state.Host))

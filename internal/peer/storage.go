@@ -11,6 +11,9 @@ func (t *Table) SetRegistry(data []byte, revision uint64) {
 	t.identity.isRegistryDirty = true
 }
 
+// FinalizeProtocol6 makes the write of the last SetRegistry store wire.HostState.IsProtocol6Finalized.
+func (t *Table) FinalizeProtocol6() { t.identity.state.IsProtocol6Finalized = true }
+
 // GetDurableRevision returns the revision of the last SetRegistry that is on disk.
 func (t *Table) GetDurableRevision() uint64 { return t.identity.durableRevision }
 
@@ -33,6 +36,7 @@ func (t *Table) EncodeWrite(batch *wal.Batch) {
 	if own.isWriting || own.isRegistryDirty {
 		own.isRegistryDirty = false
 		own.submittedRevision = own.revision
+		own.hasSubmittedFinalization = own.state.IsProtocol6Finalized
 		batch.PutHostState(own.state)
 	}
 	if batch.Len() > 0 {
@@ -53,12 +57,14 @@ func (t *Table) HandleWritten() {
 	own.durable = own.submitted
 	own.durableRevision = own.submittedRevision
 	own.isWriting = false
+	t.environment.IsProtocol6Finalized = own.hasSubmittedFinalization
 }
 
 // WithdrawWrite makes the states of the last EncodeWrite due again. That batch must not have changed the identity.
 func (t *Table) WithdrawWrite() {
 	own := &t.identity
 	own.isRegistryDirty = true
+	own.hasSubmittedFinalization = t.environment.IsProtocol6Finalized
 	for _, p := range t.ListPeers() {
 		if p.state.Watermark.Boot != 0 || p.state.AppVersion != 0 {
 			t.markStateDirty(p)

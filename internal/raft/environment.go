@@ -42,6 +42,8 @@ type Environment struct {
 
 	// IsUpgradeFinalized says that every peer speaks protocol version 5.
 	IsUpgradeFinalized bool
+	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized, once that is durable.
+	IsProtocol6Finalized bool
 
 	// DisableEarlyCommit says that a packet now costs more than a message delay, so that no origins are announced.
 	DisableEarlyCommit bool
@@ -183,6 +185,7 @@ type Link struct {
 	isRecent            bool // the link is in Environment.RecentLinks
 	window, largeWindow linkWindow
 	isDiskFull          bool
+	speaksProtocol6     bool
 	batchAt             time.Duration // when the latest wire.Batch arrived
 }
 

@@ -19,7 +19,9 @@ import (
 // record comes last. Integers are little-endian.
 const (
 	backupMagic   = "termraft backup\n"
-	backupVersion = 3
+	backupVersion = 4
+	// A backup of untaggedVersion has no tagged field in its header, so that it still restores after a rollback.
+	untaggedVersion = 3
 	// A backup of unlistedVersion has no list of groups, and holds those of one host.
 	unlistedVersion = 2
 	// A backup of snapshotOnlyVersion has no entries, and its group records end after the snapshot description.
@@ -41,6 +43,8 @@ const (
 	backupRecordDiscard   // the current group ends unfinished, and follows again
 	backupRecordDestroyed // the id of a listed group that was destroyed during the backup
 	backupRecordFailure   // why the backup ends here
+	// backupRecordTaggedGroup is a backupRecordGroup that a build without tagged fields must not decode.
+	backupRecordTaggedGroup
 )
 
 // ErrInvalidBackup reports input that is not a complete, undamaged backup.
@@ -57,6 +61,8 @@ type BackupHeader struct {
 	IsComplete bool
 	// Groups ascends by id. It is empty in a backup of an earlier version.
 	Groups []ListedGroup
+	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized of Host.
+	IsProtocol6Finalized bool
 }
 
 // HasDrawnIncarnation reports whether the backup's cluster began with an initialization, and not with an upgrade or a restore.
@@ -93,11 +99,17 @@ type BackupWriter struct {
 // NewBackupWriter writes header to writer. The next call reports any error.
 func NewBackupWriter(writer io.Writer, header BackupHeader) *BackupWriter {
 	w := &BackupWriter{writer: writer, body: make([]byte, maxRecordBodyBytes)}
-	_, w.err = writer.Write(binary.LittleEndian.AppendUint32([]byte(backupMagic), backupVersion))
+	version := uint32(untaggedVersion)
+	if wire.HasFields(header.visitFields) {
+		version = backupVersion
+	}
+	_, w.err = writer.Write(binary.LittleEndian.AppendUint32([]byte(backupMagic), version))
 	body := wire.AppendUvarint(wire.AppendBytes(nil, []byte(header.ClusterID)), header.Host)
 	body = wire.AppendBool(wire.AppendFixed64(body, uint64(header.UnixNanoseconds)), header.IsComplete)
 	body = wire.AppendUvarint(body, uint64(len(header.Groups)))
-	w.writeRecord(backupRecordHeader, wire.AppendFixed64(body, header.Incarnation))
+	fields := wire.NewFieldEncoder(wire.AppendFixed64(body, header.Incarnation))
+	header.visitFields(&fields)
+	w.writeRecord(backupRecordHeader, fields.FinishList())
 	w.writeList(header.Groups)
 	return w
 }
@@ -121,7 +133,13 @@ func (w *BackupWriter) writeGroup(group BackupGroup, payload io.Reader) error {
 func (w *BackupWriter) writeGroupRecord(group BackupGroup) {
 	group.Snapshot.File = 0
 	body := group.Last.AppendTo(group.Snapshot.AppendTo(wire.AppendUvarint(nil, group.ID)))
-	w.writeRecord(backupRecordGroup, wire.AppendBool(body, group.IsStale))
+	fields := wire.NewFieldEncoder(wire.AppendBool(body, group.IsStale))
+	group.visitFields(&fields)
+	kind := backupRecordGroup
+	if group.Snapshot.HasFields() || wire.HasFields(group.visitFields) {
+		kind = backupRecordTaggedGroup
+	}
+	w.writeRecord(kind, fields.FinishList())
 }
 
 // writeEntries adds the next entries to the current group.
@@ -192,6 +210,9 @@ func NewBackupReader(reader io.Reader) (*BackupReader, error) {
 	if r.version > unlistedVersion {
 		r.Header.IsComplete, groupCount = d.ReadBool(), d.ReadUvarint()
 		r.Header.Incarnation = d.ReadFixed64()
+	}
+	if d.ReadFields(r.Header.visitFields); errors.Is(d.Err(), wire.ErrUnknownField) {
+		return nil, fmt.Errorf("%w, in the header of the backup", d.Err())
 	}
 	if kind != backupRecordHeader || d.Err() != nil {
 		return nil, r.newDamageError("the header record is malformed")
@@ -283,7 +304,11 @@ func (r *BackupReader) decodeGroup(kind backupRecordKind, body []byte) (*BackupG
 		group.Last = wire.DecodePosition(&d)
 		group.IsStale = d.ReadBool()
 	}
-	if kind != backupRecordGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
+	if d.ReadFields(group.visitFields); errors.Is(d.Err(), wire.ErrUnknownField) {
+		return nil, fmt.Errorf("%w, in group %d of the backup", d.Err(), group.ID)
+	}
+	isGroup := kind == backupRecordGroup || kind == backupRecordTaggedGroup
+	if !isGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
 		return nil, r.newDamageError("a group record is malformed")
 	}
 	var isListed bool

@@ -16,6 +16,19 @@ func UpdateHostState(options wal.Options, change func(*wire.StoredHost) error) e
 	return errors.Join(writeHostState(log, &stored, change), log.Close())
 }
 
+// FinalizeUpgrade finalizes protocol version 6 in a directory that no host has open. Earlier builds refuse the directory
+// from then on, and its host finalizes every catalog that it joins. A pending loss stays pending.
+func FinalizeUpgrade(options wal.Options) error {
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return err
+	}
+	stored.State.IsProtocol6Finalized = true
+	var batch wal.Batch
+	batch.PutHostStateKeepingLoss(stored.State)
+	return errors.Join(log.Write(&batch), log.Close())
+}
+
 // StoreHostState makes stored.State durable before the loop has started. It acknowledges no loss.
 func (s *Storage) StoreHostState(stored *wire.StoredHost) error {
 	if stored.Loss != wire.LossNone {

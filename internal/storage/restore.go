@@ -296,6 +296,7 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 		}
 		if r.EncodeRegistry != nil {
 			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups())
+			state.IsProtocol6Finalized = true // a restored cluster has no earlier release to roll back to
 		}
 		batch.PutHostState(state)
 		yield(&batch)

@@ -12,7 +12,7 @@ import (
 )
 
 // The dialer sends a hello and the acceptor a reply. Each is handshakeMagic, then a frame. They precede the negotiation
-// of a version, so no later version may change their encoding.
+// of a version, so a later version may only append tagged fields, and none to the hello of a tunnel.
 const (
 	handshakeMagic    = "TRFT"
 	maxHandshakeBytes = 16 << 10
@@ -75,6 +75,7 @@ func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 			h.path = append(h.path, wire.HostID(d.ReadUvarint()))
 		}
 	}
+	d.SkipFields()
 	return h, d.Err()
 }
 
@@ -128,6 +129,7 @@ func readReply(source io.Reader) (reply, error) {
 		r.version = d.ReadUvarint()
 		r.handshakeInfo = string(d.ReadBytes())
 	}
+	d.SkipFields()
 	return r, d.Err()
 }
 

@@ -3,6 +3,8 @@ package transport
 import (
 	"bytes"
 	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Attachment is a part of a frame that belongs between its other bytes, at Offset. Data must never be modified.
@@ -26,6 +28,8 @@ type frameQueue struct {
 	frameCount  uint64
 	frameBytes  int // with the headers
 	sentBytes   int // of data
+	// requiresProtocol6 says that wire.RequiresProtocol6 holds for one of the frames.
+	requiresProtocol6 bool
 }
 
 // addFrame queues a frame, and reports false if it does not fit into maxBytes. An empty queue accepts any frame.
@@ -35,6 +39,7 @@ func (q *frameQueue) addFrame(frame []byte, attachment Attachment, maxBytes int)
 		return false
 	}
 	q.frameCount++
+	q.requiresProtocol6 = q.requiresProtocol6 || wire.RequiresProtocol6(frame)
 	q.frameBytes += frameHeaderBytes + size
 	if len(attachment.Data) == 0 {
 		q.reserve(frameHeaderBytes + size + maxSignalBytes)

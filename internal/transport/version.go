@@ -8,7 +8,7 @@ import (
 
 const (
 	// ProtocolVersion is the newest version of the wire format that this code speaks.
-	ProtocolVersion = 5
+	ProtocolVersion = 6
 	// OldestProtocolVersion is that of the previous release, which takes part until the upgrade is finalized.
 	OldestProtocolVersion = 4
 )

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // writer is the state of a connection's writing goroutine.
@@ -57,6 +59,9 @@ func (w *writer) takeBatch() {
 	w.isLastBatch = w.isEnding.Load() // read before the queue, so that a flush includes its last frame
 	w.isSender = w.lane.takeQueue(w.connection, &w.batch)
 	encode := w.lane.peer.transport.config.Codecs[w.version].Encode
+	if w.version < ProtocolVersion && w.batch.requiresProtocol6 { // the peer was rolled back
+		encode = wire.DowngradeFrame
+	}
 	if encode != nil || w.isVersion4() {
 		w.batch.joinLargeFrames()
 	}

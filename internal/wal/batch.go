@@ -15,6 +15,7 @@ type Batch struct {
 	records      []byte
 	sequence     uint64
 	hasHostState bool
+	hasFields    bool // a record has a tagged field
 	piece        piece
 	attachment   attachment
 }
@@ -42,6 +43,9 @@ func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIn
 	}
 	start, recordBytes := 0, 0
 	for i := range entries {
+		if entries[i].Kind == wire.EntryMembership && wire.StartsWithFields(entries[i].Data) {
+			b.hasFields = true
+		}
 		if recordBytes += entries[i].Size(); recordBytes > maxEntriesRecordBytes && i > start {
 			b.records = reserveBytes(b.records, recordBytes)
 			b.records = appendEntriesRecord(b.records, recordEntries, group, entries[start:i], 0)
@@ -60,6 +64,7 @@ func (b *Batch) AppendRecord(encoded []byte) {
 
 // PutHardState replaces the group's hard state.
 func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
+	b.hasFields = b.hasFields || state.HasFields()
 	b.finishRecord(state.AppendTo(beginRecord(b.records, recordHardState, group)))
 }
 
@@ -77,6 +82,7 @@ func (b *Batch) PutSnapshotWithSkipped(
 	group wire.GroupID, snapshot wire.Snapshot, inlinePayload []byte, discardLog bool, starts []wire.TermStart,
 	skipped *wire.SkippedCommands,
 ) {
+	b.hasFields = b.hasFields || snapshot.HasFields()
 	if discardLog {
 		b.finishRecord(snapshot.Position.AppendTo(beginRecord(b.records, recordDiscardLog, group)))
 	}
@@ -96,17 +102,25 @@ func (b *Batch) DeleteGroup(group wire.GroupID) {
 
 // PutHostState replaces the host state, and acknowledges the Loss that Open reported.
 func (b *Batch) PutHostState(state wire.HostState) {
-	b.records, b.hasHostState = appendHostStateRecord(b.records, state), true
+	b.PutHostStateKeepingLoss(state)
+	b.hasHostState = true
 }
 
 // PutHostStateKeepingLoss replaces the host state, and leaves the Loss that Open reported pending.
 func (b *Batch) PutHostStateKeepingLoss(state wire.HostState) {
-	b.records = appendHostStateRecord(b.records, state)
+	b.addHostRecord(appendHostStateRecord(b.records, state))
 }
 
 // PutPeerState replaces the state stored for state.Host.
 func (b *Batch) PutPeerState(state wire.PeerState) {
-	b.records = appendPeerStateRecord(b.records, state)
+	b.addHostRecord(appendPeerStateRecord(b.records, state))
+}
+
+// addHostRecord takes b.records extended by a host state or a peer state, both of which start with their tagged fields.
+func (b *Batch) addHostRecord(extended []byte) {
+	const payloadOffset = recordHeaderBytes + 2 // after the kind and the group id 0
+	b.hasFields = b.hasFields || wire.StartsWithFields(extended[len(b.records)+payloadOffset:])
+	b.records = extended
 }
 
 // finishRecord takes b.records extended by one record.

@@ -33,8 +33,8 @@ func (h *groupHistory) addRelocatedRange(relocated entryRange) {
 	h.lastRelocatedIndex = max(h.lastRelocatedIndex, relocated.last)
 }
 
-// addEntries reports whether the memberships among entries are well formed.
-func (h *groupHistory) addEntries(entries []wire.Entry) bool {
+// addEntries returns the error of the first membership among entries that cannot be decoded.
+func (h *groupHistory) addEntries(entries []wire.Entry) error {
 	for i := range entries {
 		entry := &entries[i]
 		if i == 0 || entry.Term != entries[i-1].Term {
@@ -43,15 +43,15 @@ func (h *groupHistory) addEntries(entries []wire.Entry) bool {
 		if entry.Kind == wire.EntryMembership {
 			dataDecoder := wire.NewDecoder(entry.Data)
 			membership := wire.DecodeMembership(&dataDecoder)
-			if dataDecoder.Err() != nil {
-				return false
+			if err := dataDecoder.Err(); err != nil {
+				return err
 			}
 			membership.Position = entry.Position()
 			h.memberships = putSorted(h.memberships, membership,
 				func(m *wire.Membership) uint64 { return m.Position.Index })
 		}
 	}
-	return true
+	return nil
 }
 
 func (h *groupHistory) addTermStart(start wire.Position) {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -38,8 +39,11 @@ func (x *index) applyFrame(body []byte, frameOffset int64) error {
 	for len(body) > 0 {
 		record := cutRecord(body)
 		if record == nil || !x.applyRecord(record, &decoder, newLocation(ordinal, offset, len(record))) {
-			return fmt.Errorf("%w: malformed record at offset %d of %s",
-				ErrCorrupt, offset, formatSegmentName(x.getSegment(ordinal).file.number))
+			name := formatSegmentName(x.getSegment(ordinal).file.number)
+			if errors.Is(decoder.Err(), wire.ErrUnknownField) {
+				return fmt.Errorf("%w, in the record at offset %d of %s", decoder.Err(), offset, name)
+			}
+			return fmt.Errorf("%w: malformed record at offset %d of %s", ErrCorrupt, offset, name)
 		}
 		body, offset = body[len(record):], offset+int64(len(record))
 	}
@@ -141,8 +145,8 @@ func (x *index) applyEntries(group *groupIndex, relocated bool, decoder *wire.De
 		}
 		decoder.ReadUvarint() // the commit index
 		x.scratchEntries = wire.DecodeEntries(decoder, x.scratchEntries[:0])
-		if !group.history.addEntries(x.scratchEntries) {
-			decoder.Fail()
+		if err := group.history.addEntries(x.scratchEntries); err != nil {
+			decoder.FailWithCause(err)
 		}
 	}
 }

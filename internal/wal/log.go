@@ -70,8 +70,8 @@ type segment struct {
 
 // Log is an open write-ahead log. Write, Maintain and the read methods may run concurrently with each other.
 //
-// The lock order is writeMutex, maintainMutex, metadataMutex, mutex. Write only ever tries metadataMutex, and mutex is
-// never held during I/O.
+// The lock order is writeMutex, maintainMutex, metadataMutex, mutex. Write waits for metadataMutex only to raise the
+// format version, and mutex is never held during I/O.
 type Log struct {
 	directory                directory
 	lock                     io.Closer
@@ -88,6 +88,7 @@ type Log struct {
 	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
 	lastSegmentNumber uint64
 	prefersNewSegment bool // the newest segment is to be emptied
+	allowsFields      bool // the durable metadata has formatVersion
 	staging           staging
 	seals             sealWriter
 	copies            copyWriter

@@ -349,8 +349,8 @@ func TestOpenRefusesForeignDirectoryAndChangesNothing(t *testing.T) {
 			_, err := o.FS.LockDirectory(o.Directory)
 			require.NoError(t, err)
 		},
-		"format version is 3": func(o *Options) {
-			content := append(binary.LittleEndian.AppendUint32([]byte(metadataMagic), 3), "other fields"...)
+		"format version is 4": func(o *Options) {
+			content := append(binary.LittleEndian.AppendUint32([]byte(metadataMagic), 4), "other fields"...)
 			content = binary.LittleEndian.AppendUint32(content, wire.UpdateChecksum(0, content))
 			overwriteFile(t, o.FS, filepath.Join(o.Directory, metadataName), content)
 		},
@@ -372,7 +372,7 @@ func TestInspectDescribesDamageAndChangesNothing(t *testing.T) {
 	memory, history := createClosedLog(t, newRandom(7), 50)
 	description, err := Inspect(memory, testDirectory)
 	require.NoError(t, errors.Join(err, history[len(history)-1].compareStoredHost(description.Host)))
-	if description.ClusterID != "test" || description.HostID != 1 || description.FormatVersion != formatVersion {
+	if description.ClusterID != "test" || description.HostID != 1 || description.FormatVersion != untaggedFormatVersion {
 		t.Fatalf("description is %+v", description)
 	}
 	missingPath := listPaths(t, memory, testDirectory, segmentPrefix)[0]

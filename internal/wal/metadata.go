@@ -11,12 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-const (
-	// formatVersion covers the whole directory. Records of every version from oldestFormatVersion on decode unchanged.
-	formatVersion       = 2
-	oldestFormatVersion = 1
-	metadataMagic       = "termraft"
-)
+const metadataMagic = "termraft"
 
 // fileRecord is what the metadata stores about a segment file.
 type fileRecord struct {
@@ -27,7 +22,7 @@ type fileRecord struct {
 
 // metadata is the content of the metadata file.
 type metadata struct {
-	version   uint32 // as decoded; encode always writes formatVersion
+	version   uint32 // encode writes at least untaggedFormatVersion
 	clusterID string
 	hostID    wire.HostID
 	logID     uint64
@@ -54,7 +49,7 @@ func decodeIdentity(d *wire.Decoder) vfs.Identity {
 }
 
 func (m *metadata) encode() []byte {
-	buffer := binary.LittleEndian.AppendUint32([]byte(metadataMagic), formatVersion)
+	buffer := binary.LittleEndian.AppendUint32([]byte(metadataMagic), max(m.version, untaggedFormatVersion))
 	buffer = wire.AppendFixed64(wire.AppendUvarint(wire.AppendBytes(buffer, []byte(m.clusterID)), m.hostID), m.logID)
 	loss, lossCount := m.loss, m.lossCount
 	if m.hasLostRecord {

@@ -143,6 +143,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	if r.copiedFrame != nil { // a start after a crash needs the copy, until the frame has been written again
 		l.metadata.copySeed = r.metadata.getCopySeed()
 	}
+	l.allowsFields = l.metadata.version == formatVersion
 	l.logID, l.lossCount = l.metadata.logID, l.metadata.lossCount
 	if err = l.directory.removeUnlistedFiles(&r.listing, r.files, host.Loss != wire.LossNone); err != nil {
 		return host, err
@@ -162,7 +163,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	return host, err
 }
 
-// commitRecovery atomically stores any detected loss, the present identity of all files, and formatVersion.
+// commitRecovery atomically stores any detected loss, the present identity of all files, and the format version.
 func (l *Log) commitRecovery(listing *directoryListing) error {
 	if err := l.directory.recordMarkerIdentity(listing, &l.metadata); err != nil {
 		return err
@@ -189,7 +190,7 @@ func (l *Log) resumeLog(r *recovery) error {
 		}
 	}
 	// An earlier build must refuse the directory before it holds a record that this build has encoded.
-	if r.detectedLoss != wire.LossNone || r.metadata.version < formatVersion || r.hasNewIdentity {
+	if r.detectedLoss != wire.LossNone || r.metadata.version < untaggedFormatVersion || r.hasNewIdentity {
 		if err := l.commitRecovery(&r.listing); err != nil {
 			return err
 		}

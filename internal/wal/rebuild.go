@@ -13,7 +13,11 @@ func (l *Log) rebuildLog(r *recovery, host *wire.StoredHost, logID uint64) error
 	source := &Log{index: index{segments: r.index.segments}}
 	source.index.installGroups(r.groups, func(stored location) location { return stored })
 
-	batch := &Batch{records: r.index.appendHostRecords(nil)}
+	batch := &Batch{}
+	batch.PutHostStateKeepingLoss(host.State)
+	for _, peer := range host.Peers {
+		batch.PutPeerState(peer)
+	}
 	for i := range host.Groups {
 		if err := l.copyGroup(source, &host.Groups[i], batch); err != nil {
 			return err

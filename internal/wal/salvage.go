@@ -159,6 +159,9 @@ func (s *salvage) applyValidRecords(ordinal uint16, body []byte, frameOffset int
 		if !isValid {
 			s.recordGap(followsGap)
 		} else if s.detectRewrite(record); !s.index.applyRecord(record, &decoder, newLocation(ordinal, offset, len(record))) {
+			if errors.Is(decoder.Err(), wire.ErrUnknownField) {
+				return decoder.Err()
+			}
 			return ErrCorrupt
 		}
 		body, offset, followsGap = body[len(record):], offset+int64(len(record)), !isValid

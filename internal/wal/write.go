@@ -33,6 +33,9 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if err == nil {
 		err = l.ensureSealFile()
 	}
+	if err == nil && batch.hasFields && !l.allowsFields {
+		err = l.raiseFormatVersion()
+	}
 	if err != nil {
 		return err
 	}

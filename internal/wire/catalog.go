@@ -47,10 +47,14 @@ func (CatalogMessage) Kind() MessageKind { return KindCatalog }
 
 // AppendTo implements Body.
 func (m CatalogMessage) AppendTo(buffer []byte) []byte {
-	return AppendBytes(AppendBool(buffer, m.IsConfirmed), m.Data)
+	fields := NewFieldEncoder(AppendBytes(AppendBool(buffer, m.IsConfirmed), m.Data))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeCatalogMessage reads the body of a KindCatalog message.
 func DecodeCatalogMessage(d *Decoder) CatalogMessage {
-	return CatalogMessage{IsConfirmed: d.ReadBool(), Data: d.ReadBytes()}
+	m := CatalogMessage{IsConfirmed: d.ReadBool(), Data: d.ReadBytes()}
+	d.ReadFields(m.visitFields)
+	return m
 }

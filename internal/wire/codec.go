@@ -43,11 +43,11 @@ func AppendBytes(buffer, data []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
 }
 
-// Decoder reads values from a byte slice. After the first failure every read returns zero and Err returns ErrMalformed.
+// Decoder reads values from a byte slice. After the first failure every read returns zero and Err returns its cause.
 type Decoder struct {
 	input  []byte
 	offset int
-	failed bool
+	err    error
 	// entries backs the Entries of the last decoded message.
 	entries []Entry
 }
@@ -56,26 +56,28 @@ type Decoder struct {
 func NewDecoder(input []byte) Decoder { return Decoder{input: input} }
 
 // Reset positions d at the start of input. The Entries of a message decoded earlier become invalid.
-func (d *Decoder) Reset(input []byte) { d.input, d.offset, d.failed = input, 0, false }
+func (d *Decoder) Reset(input []byte) { d.input, d.offset, d.err = input, 0, nil }
 
-// Err returns ErrMalformed if any read has failed.
-func (d *Decoder) Err() error {
-	if d.failed {
-		return ErrMalformed
-	}
-	return nil
-}
+// Err returns ErrMalformed, or an error that wraps ErrUnknownField, if any read has failed.
+func (d *Decoder) Err() error { return d.err }
 
 // Len returns the number of unread bytes.
 func (d *Decoder) Len() int { return len(d.input) - d.offset }
 
 // Fail marks the input as malformed.
-func (d *Decoder) Fail() { d.offset, d.failed = len(d.input), true }
+func (d *Decoder) Fail() { d.FailWithCause(ErrMalformed) }
+
+// FailWithCause ends the input, and makes Err return cause unless a read has failed before.
+func (d *Decoder) FailWithCause(cause error) {
+	if d.offset = len(d.input); d.err == nil {
+		d.err = cause
+	}
+}
 
 // ReadUint8 reads one byte.
 func (d *Decoder) ReadUint8() uint8 {
 	if d.offset >= len(d.input) {
-		d.failed = true
+		d.Fail()
 		return 0
 	}
 	d.offset++

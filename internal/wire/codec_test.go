@@ -55,6 +55,8 @@ func fillValue(random *rand.Rand, value reflect.Value) {
 		value.SetInt(int64(random.Int32()))
 	case reflect.Int8:
 		value.SetInt(-random.Int64N(int64(1 - PriorityIneligible)))
+	case reflect.String: // of unknown fields
+		value.SetString(string(AppendBytes(AppendUvarint(nil, Ignorable(1000)), generateValue[[]byte](random))))
 	case reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 		fillValue(random, value.Elem())
@@ -105,12 +107,17 @@ func TestRoundTrip(t *testing.T) {
 					if d.Err() != nil || actual != m {
 						t.Fatalf("without the optional byte, decoded %+v with error %v, expected %+v", actual, d.Err(), m)
 					}
-				} else if d.Err() == nil {
+				} else if d.Err() == nil && !endsBeforeFinalFields(encoded, length) {
 					t.Fatalf("%T: the first %d of %d bytes decode without an error", expected, length, len(encoded))
 				}
 			}
 		}
 	}
+}
+
+// endsBeforeFinalFields reports whether encoded[:length] lacks only a list of tagged fields, or all but its first byte.
+func endsBeforeFinalFields(encoded []byte, length int) bool {
+	return StartsWithFields(encoded[length:]) || length > 1 && StartsWithFields(encoded[length-1:])
 }
 
 func getAllocatedBytes() uint64 {

@@ -3,6 +3,7 @@ package wire
 import "encoding/binary"
 
 // A frame is a sequence of messages, then a FrameInfo, then one byte that holds the length of the FrameInfo.
+// With FrameInfo.RequiresProtocol6, that length has two bytes, and a zero byte follows it.
 // The FrameInfo comes last so that the sender can encode messages in place before it knows the host's final state.
 
 // FrameInfo describes the host that sent a frame.
@@ -34,13 +35,20 @@ type FrameInfo struct {
 	DiskFull bool
 	// IsVersion4 is not encoded. It says that the frame lacks the fields of later versions.
 	IsVersion4 bool
-	Report     HostReport
-	Timing     Timing
+	// SpeaksProtocol6 describes the sender. RequiresProtocol6, which implies it, says that the frame may have tagged
+	// fields or messages that protocol version 5 lacks.
+	SpeaksProtocol6, RequiresProtocol6 bool
+	Report                             HostReport
+	Timing                             Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.
 func FinishFrame(messages []byte, info *FrameInfo) []byte {
-	frame := AppendUvarint(AppendFixed64(messages, info.Boot), info.Sequence)
+	fields := NewFieldEncoder(AppendFixed64(messages, info.Boot))
+	if info.RequiresProtocol6 {
+		info.visitFields(&fields)
+	}
+	frame := AppendUvarint(fields.FinishList(), info.Sequence)
 	frame = info.Catalog.appendTo(AppendUvarint(frame, info.Incarnation))
 	frame = info.Echo.AppendTo(info.Watermark.AppendTo(frame))
 	frame = AppendUvarint(frame, info.AppVersion)
@@ -48,30 +56,56 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = AppendBool(AppendBool(AppendBool(frame, info.Heartbeat), info.Hello), info.Suspects)
 	frame = info.Timing.appendTo(info.Report.appendTo(AppendBool(frame, info.DiskFull)))
 	frame = info.RetiredDirectories.appendTo(info.EchoDirectory.appendTo(info.Directory.appendTo(frame)))
+	if info.RequiresProtocol6 {
+		return append(binary.LittleEndian.AppendUint16(frame, uint16(len(frame)-len(messages))), 0)
+	}
+	if info.SpeaksProtocol6 { // protocol version 5 ignores what follows a complete list of retired directories
+		frame = AppendBool(info.RetiredDirectories.appendPadding(frame), true)
+	}
 	return append(frame, byte(len(frame)-len(messages)))
+}
+
+// RequiresProtocol6 returns FrameInfo.RequiresProtocol6 of frame.
+func RequiresProtocol6(frame []byte) bool { return len(frame) >= 3 && frame[len(frame)-1] == 0 }
+
+// DowngradeFrame returns what a peer with protocol version 5 receives instead of frame. A frame that requires version 6
+// loses its messages, and asks for a reply, from which its sender learns that the peer was rolled back.
+func DowngradeFrame(frame []byte) ([]byte, error) {
+	if !RequiresProtocol6(frame) {
+		return frame, nil
+	}
+	info, _, err := SplitFrame(frame)
+	info.RequiresProtocol6, info.Heartbeat, info.Hello = false, false, true
+	return FinishFrame(nil, &info), err
 }
 
 // SplitFrame returns the FrameInfo of frame and its encoded messages.
 func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
-	end := len(frame) - 1
-	if end < 0 || int(frame[end]) > end {
+	info := FrameInfo{RequiresProtocol6: RequiresProtocol6(frame)}
+	start, end := -1, len(frame)-1
+	if info.RequiresProtocol6 {
+		end -= 2
+		start = end - int(binary.LittleEndian.Uint16(frame[end:]))
+	} else if end >= 0 {
+		start = end - int(frame[end])
+	}
+	if start < 0 {
 		return FrameInfo{}, nil, ErrMalformed
 	}
-	start := end - int(frame[end])
 	d := NewDecoder(frame[start:end])
-	info := FrameInfo{
-		Boot: BootID(d.ReadFixed64()), Sequence: d.ReadUvarint(),
-		Incarnation: d.ReadUvarint(), Catalog: decodeCatalogStamp(&d),
-		Watermark: DecodeWatermark(&d), Echo: DecodeWatermark(&d),
-		AppVersion: d.ReadUvarint(), RoundSteps: d.ReadUvarint(),
-		Heartbeat: d.ReadBool(), Hello: d.ReadBool(), Suspects: d.ReadBool(), DiskFull: d.ReadBool(),
-		Report: decodeHostReport(&d), Timing: decodeTiming(&d),
-	}
+	info.Boot = BootID(d.ReadFixed64())
+	d.ReadFields(info.visitFields)
+	info.Sequence, info.Incarnation, info.Catalog = d.ReadUvarint(), d.ReadUvarint(), decodeCatalogStamp(&d)
+	info.Watermark, info.Echo = DecodeWatermark(&d), DecodeWatermark(&d)
+	info.AppVersion, info.RoundSteps = d.ReadUvarint(), d.ReadUvarint()
+	info.Heartbeat, info.Hello, info.Suspects, info.DiskFull = d.ReadBool(), d.ReadBool(), d.ReadBool(), d.ReadBool()
+	info.Report, info.Timing = decodeHostReport(&d), decodeTiming(&d)
 	if info.IsVersion4 = d.Len() == 0; !info.IsVersion4 { // protocol version 4 neither writes nor reads these
 		info.Directory = decodeDirectoryID(&d)
 		info.EchoDirectory = decodeDirectoryID(&d)
 		info.RetiredDirectories = decodeRetiredDirectories(&d)
 	}
+	info.SpeaksProtocol6 = info.RequiresProtocol6 || d.Len() > 0
 	return info, frame[:start], d.Err()
 }
 
@@ -124,7 +158,8 @@ func DecodeMessage(d *Decoder, envelope *Envelope) []byte {
 
 // Dispatch decodes one body and, if it is well formed, passes it to handle.
 func Dispatch[B Body](d *Decoder, decode func(*Decoder) B, handle func(B)) {
-	if body := decode(d); d.Err() == nil {
+	body := decode(d)
+	if d.SkipFields(); d.Err() == nil {
 		handle(body)
 	}
 }

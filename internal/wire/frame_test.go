@@ -24,6 +24,7 @@ func generateFrame(random *rand.Rand) (frame []byte, info FrameInfo, messages []
 	}
 	info = generateValue[FrameInfo](random)
 	info.IsVersion4 = false
+	info.SpeaksProtocol6 = info.SpeaksProtocol6 || info.RequiresProtocol6
 	return FinishFrame(frame, &info), info, messages
 }
 
@@ -56,7 +57,7 @@ func TestLargestFrameInfo(t *testing.T) {
 	expected := FrameInfo{
 		Boot: largest, Sequence: largest, Watermark: watermark, Echo: watermark, AppVersion: largest,
 		Incarnation: largest, Catalog: CatalogStamp{Lineage: largest, Epoch: largest}, RoundSteps: largest,
-		Directory: 1<<32 - 1, EchoDirectory: 1<<32 - 1,
+		Directory: 1<<32 - 1, EchoDirectory: 1<<32 - 1, SpeaksProtocol6: true,
 		Timing: Timing{SentAt: largest, Echo: largest, Held: largest},
 		Report: HostReport{Priority: PriorityIneligible, Load: 1<<31 - 1, RoundTrip: 30 * time.Minute, WriteTime: 30 * time.Minute},
 	}

@@ -25,6 +25,8 @@ type Membership struct {
 	NonVoters []HostID
 	// Destroyed marks the group's last membership, after which it accepts no proposal and serves no read.
 	Destroyed bool
+	// UnknownFields holds the ignorable tagged fields of a later build, so that all replicas encode the same bytes.
+	UnknownFields string
 }
 
 // IsJoint reports whether decisions need a majority of both Voters and Outgoing.
@@ -63,7 +65,9 @@ var (
 
 // AppendTo appends the encoding of m to buffer.
 func (m *Membership) AppendTo(buffer []byte) []byte {
-	buffer = AppendFixed64(m.Position.AppendTo(buffer), m.Lineage)
+	fields := NewFieldEncoder(buffer)
+	m.visitFields(&fields)
+	buffer = AppendFixed64(m.Position.AppendTo(fields.FinishList()), m.Lineage)
 	for _, members := range [][]Member{m.Voters, m.Outgoing} {
 		buffer = AppendUvarint(buffer, uint64(len(members)))
 		for _, member := range members {
@@ -89,7 +93,9 @@ func (m *Membership) AppendTo(buffer []byte) []byte {
 
 // DecodeMembership reads a Membership. The result does not alias the decoder's input.
 func DecodeMembership(d *Decoder) *Membership {
-	m := &Membership{Position: DecodePosition(d), Lineage: d.ReadFixed64()}
+	m := &Membership{}
+	d.ReadFields(m.visitFields)
+	m.Position, m.Lineage = DecodePosition(d), d.ReadFixed64()
 	for _, members := range []*[]Member{&m.Voters, &m.Outgoing} {
 		for range d.ReadCount(9) {
 			*members = append(*members, Member{Host: HostID(d.ReadUvarint()), Replica: ReplicaID(d.ReadFixed64())})
@@ -132,16 +138,20 @@ type MembershipChange struct {
 	BaseIndex uint64
 }
 
-// AppendTo appends the encoding of c to buffer.
-func (c MembershipChange) AppendTo(buffer []byte) []byte {
-	buffer = AppendUvarint(append(buffer, byte(c.Kind)), c.Host)
-	return AppendUvarint(AppendUvarint(buffer, c.Replaces), c.BaseIndex)
+// AppendTo appends the encoding of m to buffer.
+func (m MembershipChange) AppendTo(buffer []byte) []byte {
+	buffer = AppendUvarint(append(buffer, byte(m.Kind)), m.Host)
+	fields := NewFieldEncoder(AppendUvarint(AppendUvarint(buffer, m.Replaces), m.BaseIndex))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
-// DecodeMembershipChange reads a MembershipChange.
+// DecodeMembershipChange reads a MembershipChange, which extends to the end of the input.
 func DecodeMembershipChange(d *Decoder) MembershipChange {
-	return MembershipChange{
+	m := MembershipChange{
 		Kind: ChangeKind(d.ReadUint8()), Host: HostID(d.ReadUvarint()), Replaces: HostID(d.ReadUvarint()),
 		BaseIndex: d.ReadUvarint(),
 	}
+	d.ReadFields(m.visitFields)
+	return m
 }

@@ -24,7 +24,11 @@ func (m Batch) AppendTo(buffer []byte) []byte {
 }
 
 // DecodeBatch reads the body of a KindBatch message.
-func DecodeBatch(d *Decoder) Batch { return Batch{Number: d.ReadFixed64(), Records: d.ReadBytes()} }
+func DecodeBatch(d *Decoder) Batch {
+	m := Batch{Number: d.ReadFixed64(), Records: d.ReadBytes()}
+	d.SkipFields()
+	return m
+}
 
 // Record is one group's part of a Batch, and has the same encoding in the write-ahead log.
 //

@@ -76,7 +76,7 @@ func (m Append) AppendTo(buffer []byte) []byte {
 
 // DecodeAppend reads the body of a KindAppend message.
 func DecodeAppend(d *Decoder) Append {
-	return Append{
+	m := Append{
 		Epoch:           d.ReadUvarint(),
 		Previous:        DecodePosition(d),
 		RefusesCommands: d.ReadBool(),
@@ -84,6 +84,8 @@ func DecodeAppend(d *Decoder) Append {
 		Starts:          decodeTermStarts(d),
 		Entries:         d.readScratchEntries(),
 	}
+	d.SkipFields()
+	return m
 }
 
 // AppendResponse says that the sender's log matches the leader's, and is durable, up to Match.
@@ -107,7 +109,9 @@ func (m AppendResponse) AppendTo(buffer []byte) []byte {
 
 // DecodeAppendResponse reads the body of a KindAppendResponse message.
 func DecodeAppendResponse(d *Decoder) AppendResponse {
-	return AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool(), Stable: d.ReadBool()}
+	m := AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool(), Stable: d.ReadBool()}
+	d.SkipFields()
+	return m
 }
 
 // AppendRejection refuses an Append.
@@ -208,7 +212,7 @@ func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 		Applied:              d.ReadUvarint(),
 		Stable:               d.ReadBool(),
 
-		CanStoreWhileIneligible: d.Len() > 0 && d.ReadBool(),
+		CanStoreWhileIneligible: d.Len() > 0 && !d.isAtFields() && d.ReadBool(),
 	}
 }
 
@@ -247,7 +251,9 @@ func (m SnapshotOffer) AppendTo(buffer []byte) []byte {
 
 // DecodeSnapshotOffer reads the body of a KindSnapshotOffer message.
 func DecodeSnapshotOffer(d *Decoder) SnapshotOffer {
-	return SnapshotOffer{Snapshot: DecodeSnapshot(d), Starts: decodeTermStarts(d)}
+	m := SnapshotOffer{Snapshot: DecodeSnapshot(d), Starts: decodeTermStarts(d)}
+	d.SkipFields()
+	return m
 }
 
 // ChunkRequest asks for the part of a snapshot's payload that starts at Offset.

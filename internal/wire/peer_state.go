@@ -113,9 +113,11 @@ func (s *PeerState) GetMaxGeneration() uint64 {
 	return generation
 }
 
-// AppendTo appends the encoding of s to buffer. A release with protocol version 4 ignores what follows AppVersion.
+// AppendTo appends the encoding of s to buffer.
 func (s PeerState) AppendTo(buffer []byte) []byte {
-	buffer = AppendUvarint(s.Watermark.AppendTo(AppendUvarint(buffer, s.Host)), s.AppVersion)
+	fields := NewFieldEncoder(buffer)
+	s.visitFields(&fields)
+	buffer = AppendUvarint(s.Watermark.AppendTo(AppendUvarint(fields.FinishList(), s.Host)), s.AppVersion)
 	if s.Directory == 0 && s.Unfenced == nil {
 		return buffer
 	}
@@ -131,7 +133,9 @@ func (s PeerState) AppendTo(buffer []byte) []byte {
 
 // DecodePeerState reads a PeerState, which extends to the end of the input.
 func DecodePeerState(d *Decoder) PeerState {
-	s := PeerState{Host: HostID(d.ReadUvarint()), Watermark: DecodeWatermark(d), AppVersion: d.ReadUvarint()}
+	var s PeerState
+	d.ReadFields(s.visitFields)
+	s.Host, s.Watermark, s.AppVersion = HostID(d.ReadUvarint()), DecodeWatermark(d), d.ReadUvarint()
 	if d.Len() == 0 {
 		return s
 	}

@@ -18,6 +18,14 @@ func (r *RetiredDirectories) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
+// appendPadding follows appendTo, and appends the zeros of an empty list, so that another field can follow.
+func (r *RetiredDirectories) appendPadding(buffer []byte) []byte {
+	for i := 0; r[0] == 0 && i < len(r); i++ {
+		buffer = DirectoryID(0).appendTo(buffer)
+	}
+	return buffer
+}
+
 func decodeRetiredDirectories(d *Decoder) (r RetiredDirectories) {
 	for i := 0; d.Len() > 0 && i < len(r); i++ {
 		r[i] = decodeDirectoryID(d)

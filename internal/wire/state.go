@@ -46,7 +46,9 @@ const (
 
 // AppendTo appends the encoding of s to buffer.
 func (s HardState) AppendTo(buffer []byte) []byte {
-	buffer = AppendFixed64(AppendFixed64(buffer, s.Replica), s.PreviousReplica)
+	fields := NewFieldEncoder(AppendFixed64(AppendFixed64(buffer, s.Replica), s.PreviousReplica))
+	s.visitFields(&fields)
+	buffer = fields.FinishList()
 	var flags byte
 	if s.Tombstone {
 		flags |= hardStateTombstone
@@ -78,10 +80,10 @@ func (s HardState) AppendTo(buffer []byte) []byte {
 
 // DecodeHardState reads a HardState.
 func DecodeHardState(d *Decoder) HardState {
-	state := HardState{
-		Replica: ReplicaID(d.ReadFixed64()), PreviousReplica: ReplicaID(d.ReadFixed64()),
-		Term: d.ReadUvarint(), Vote: ReplicaID(d.ReadFixed64()),
-	}
+	state := HardState{Replica: ReplicaID(d.ReadFixed64()), PreviousReplica: ReplicaID(d.ReadFixed64())}
+	d.ReadFields(state.visitFields)
+	state.Term = d.ReadUvarint()
+	state.Vote = ReplicaID(d.ReadFixed64())
 	flags := d.ReadUint8()
 	state.Tombstone = flags&hardStateTombstone != 0
 	state.DeletionUnreported = flags&hardStateDeletionUnreported != 0
@@ -125,7 +127,9 @@ func (s Snapshot) AppendTo(buffer []byte) []byte {
 	if s.IsCheckpoint || s.TrailingCount != 0 {
 		size = extendedSnapshotMarker
 	}
-	buffer = AppendUvarint(s.Membership.AppendTo(s.Position.AppendTo(buffer)), size)
+	fields := NewFieldEncoder(buffer)
+	s.visitFields(&fields)
+	buffer = AppendUvarint(s.Membership.AppendTo(s.Position.AppendTo(fields.FinishList())), size)
 	buffer = AppendFixed64(binary.LittleEndian.AppendUint32(buffer, s.Checksum), s.File)
 	if size == extendedSnapshotMarker {
 		buffer = AppendUvarint(AppendBool(AppendUvarint(buffer, s.Size), s.IsCheckpoint), s.TrailingCount)
@@ -135,10 +139,10 @@ func (s Snapshot) AppendTo(buffer []byte) []byte {
 
 // DecodeSnapshot reads a Snapshot.
 func DecodeSnapshot(d *Decoder) Snapshot {
-	s := Snapshot{
-		Position: DecodePosition(d), Membership: DecodeMembership(d),
-		Size: d.ReadUvarint(), Checksum: d.ReadFixed32(), File: d.ReadFixed64(),
-	}
+	var s Snapshot
+	d.ReadFields(s.visitFields)
+	s.Position, s.Membership = DecodePosition(d), DecodeMembership(d)
+	s.Size, s.Checksum, s.File = d.ReadUvarint(), d.ReadFixed32(), d.ReadFixed64()
 	if s.Size == extendedSnapshotMarker {
 		s.Size = d.ReadUvarint()
 		s.IsCheckpoint = d.ReadBool()
@@ -193,6 +197,8 @@ type HostState struct {
 	IsRestoreUnchecked bool
 	// AnsweredVoters lists the hosts that have answered while IsRestoreUnchecked is set. Releases that lack it ignore it.
 	AnsweredVoters []HostID
+	// IsProtocol6Finalized says that the cluster refuses protocol version 5, so that the host may use tagged fields.
+	IsProtocol6Finalized bool
 	// IsFormat1 says that the record ends after Boots, and HadLosses that such a record noted a loss of data.
 	IsFormat1, HadLosses bool
 }
@@ -203,7 +209,9 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 	if s.HadLosses {
 		s.Boots = append([]Boot{{StartSequence: 1}}, s.Boots...)
 	}
-	buffer = AppendUvarint(AppendUvarint(buffer, s.Generation), uint64(len(s.Boots)))
+	fields := NewFieldEncoder(buffer)
+	s.visitFields(&fields)
+	buffer = AppendUvarint(AppendUvarint(fields.FinishList(), s.Generation), uint64(len(s.Boots)))
 	for _, boot := range s.Boots {
 		buffer = AppendUvarint(AppendFixed64(buffer, boot.ID), boot.StartSequence)
 	}
@@ -214,14 +222,10 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 	if s.Directory == 0 && !s.IsRestoreUnchecked && s.ForkedDirectories[0] == 0 {
 		return buffer
 	}
-	// A release with protocol version 4 ignores the rest.
 	buffer = AppendBool(s.AdoptedDirectory.appendTo(s.Directory.appendTo(buffer)), s.IsRestoreUnchecked)
 	buffer = s.ForkedDirectories.appendTo(buffer)
 	if s.IsRestoreUnchecked && len(s.AnsweredVoters) > 0 {
-		for i := 0; s.ForkedDirectories[0] == 0 && i < len(s.ForkedDirectories); i++ {
-			buffer = DirectoryID(0).appendTo(buffer) // an empty list has no bytes, so it could only be the last field
-		}
-		buffer = AppendUvarint(buffer, uint64(len(s.AnsweredVoters)))
+		buffer = AppendUvarint(s.ForkedDirectories.appendPadding(buffer), uint64(len(s.AnsweredVoters)))
 		for _, host := range s.AnsweredVoters {
 			buffer = AppendUvarint(buffer, host)
 		}
@@ -231,7 +235,9 @@ func (s HostState) AppendTo(buffer []byte) []byte {
 
 // DecodeHostState reads a HostState, which extends to the end of the input. The result does not alias the input.
 func DecodeHostState(d *Decoder) HostState {
-	s := HostState{Generation: d.ReadUvarint()}
+	var s HostState
+	d.ReadFields(s.visitFields)
+	s.Generation = d.ReadUvarint()
 	for i := range d.ReadCount(9) {
 		if boot := (Boot{ID: BootID(d.ReadFixed64()), StartSequence: d.ReadUvarint()}); i > 0 || boot.ID != 0 {
 			s.Boots = append(s.Boots, boot)

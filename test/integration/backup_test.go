@@ -139,9 +139,9 @@ func TestVerifyBackupRefusesEveryTruncationAndBitFlip(t *testing.T) {
 		}
 		_, err := termraft.VerifyBackup(bytes.NewReader(slices.Concat(backup, backup)))
 		c.expectErrorText(err, "data follows the end record")
-		backup[len("termraft backup\n")] = 4
+		backup[len("termraft backup\n")] = 5
 		_, err = termraft.VerifyBackup(bytes.NewReader(backup))
-		c.expectErrorText(err, "format version 4")
+		c.expectErrorText(err, "format version 5")
 	})
 }
 

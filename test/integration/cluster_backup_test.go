@@ -71,7 +71,7 @@ func TestBackupFailsWithoutAGroupUnlessThatIsExcluded(t *testing.T) {
 		for _, allowStale := range []bool{false, true} {
 			var output bytes.Buffer
 			_, err := c.hosts[1].Backup(c.Context(), &output, termraft.BackupOptions{AllowStale: allowStale})
-			expectMessage(c.T, err, "1 of 2 groups", "Group 2: ", "host 7: it does not answer")
+			expectMessage(c.T, err, "1 of 2 groups", "Group 2: ", "host 7: the source sent no chunk")
 			expectEqual(c.T, "bytes written", output.Len(), 0)
 		}
 		info, err := c.hosts[1].Backup(c.Context(), io.Discard, termraft.BackupOptions{ExcludedGroups: []groupID{2}})

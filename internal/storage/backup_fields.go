@@ -1,0 +1,11 @@
+package storage
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// A header with a tagged field makes the backup one of backupVersion.
+func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
+	c.VisitBool(wire.Ignorable(1), &h.IsProtocol6Finalized)
+}
+
+// A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.
+func (g *BackupGroup) visitFields(*wire.FieldCodec) {}

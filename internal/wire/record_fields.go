@@ -1,0 +1,53 @@
+package wire
+
+// This file lists the tagged fields of each type. A new field is one more call, after the existing ones, with the next
+// number of its type. docs/wire-format.md says when a host may set it.
+
+func (s *HardState) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
+
+// HasFields reports whether the encoding of s has a tagged field.
+func (s HardState) HasFields() bool {
+	var c FieldCodec // it would escape in the function HasFields
+	s.visitFields(&c)
+	return len(c.output) > 0
+}
+
+func (m *Membership) visitFields(c *FieldCodec) {
+	c.PreserveUnknownFields(&m.UnknownFields)
+}
+
+// The tagged fields of a MembershipChange are sent to the leader, and are not stored.
+func (m *MembershipChange) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
+
+// HasFields reports whether the encoding of s, which includes its membership, has a tagged field.
+func (s Snapshot) HasFields() bool {
+	return HasFields(s.visitFields) || HasFields(s.Membership.visitFields)
+}
+
+func (s *Snapshot) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
+
+// The first field of a HostState raises the format version of the directory at the finalization.
+func (s *HostState) visitFields(c *FieldCodec) {
+	c.VisitBool(Required(1), &s.IsProtocol6Finalized)
+}
+
+// The tagged fields of PeerState.Unfenced are separate from those of s.
+func (s *PeerState) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
+
+// The tagged fields of a FrameInfo are sent only with RequiresProtocol6.
+func (info *FrameInfo) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
+
+// The tagged fields of a message end its body.
+func (m *CatalogMessage) visitFields(c *FieldCodec) {
+	visitNoFields(c)
+}
