@@ -92,7 +92,7 @@ func describePlan(source *offline.Plan) RecoveryPlan {
 func convertRecoveryOptions(source *RecoveryOptions) offline.RecoveryOptions {
 	options := offline.RecoveryOptions{
 		Log: host.NewLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
-		LostHosts: convertIDs[wire.HostID](source.LostHosts),
+		LostHosts: convertIDs[wire.HostID](source.LostHosts), TrustClock: source.TrustClock,
 	}
 	for i := range source.Reports {
 		options.Reports = append(options.Reports, convertDataDirReport(&source.Reports[i]))

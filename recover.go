@@ -16,8 +16,9 @@ type RecoveryOptions struct {
 	// Reports holds the result of [InspectDataDir] from each survivor, this one included. It is needed only if a group
 	// without a majority has several surviving members.
 	Reports []DataDirReport
-	// UsedTerm is as in [RestoreOptions].
-	UsedTerm uint64
+	// UsedTerm and TrustClock are as in [RestoreOptions]. [RecoverDataDir] needs one of them to change a replica.
+	UsedTerm   uint64
+	TrustClock bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }

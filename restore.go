@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/offline"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -25,6 +26,9 @@ type RestoreOptions struct {
 	// UsedTerm, if set, is the highest term that any group has used, such as the highest fencing token that an outside
 	// system holds. The new terms exceed it, whatever the clock says.
 	UsedTerm uint64
+	// TrustClock states that no earlier restore or recovery had a clock or a UsedTerm that is ahead of this machine's
+	// clock. Either it or UsedTerm is required.
+	TrustClock bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }
@@ -36,12 +40,14 @@ type RestoreOptions struct {
 // an error. The entries that follow the snapshots are held in memory, and all of them become committed.
 //
 // Terms continue from the current Unix time in microseconds, and at least a million above those in the backups and
-// UsedTerm. So they exceed those of an earlier restore or recovery, unless this machine's clock is behind what that
-// one's showed. Without UsedTerm, a clock that is over a minute behind a backup's time or terms is an error.
+// UsedTerm. Without UsedTerm, a clock that is over a minute behind a backup's time or terms is an error.
 //
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
 func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup, error) {
+	if err := storage.RequireTermBound(options.UsedTerm, options.TrustClock); err != nil {
+		return nil, wrapError(err, "restore into %q", options.DataDir)
+	}
 	log := host.NewLogOptions(cmp.Or(options.FS, vfs.OS()), options.DataDir)
 	log.ClusterID = options.ClusterID
 	log.HostID = wire.HostID(options.HostID)

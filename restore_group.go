@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -18,8 +19,9 @@ type GroupRestoreOptions struct {
 	// LastIndex, if set, drops the backup's entries after it. It cannot precede the backup's snapshot, so it is of use only
 	// with the backup of a halted or stopped replica.
 	LastIndex uint64
-	// UsedTerm is that of [RestoreOptions].
-	UsedTerm uint64
+	// UsedTerm and TrustClock are those of [RestoreOptions]. Without either, the call fails with [ErrInvalidChange].
+	UsedTerm   uint64
+	TrustClock bool
 	// AllowOtherCluster accepts a backup of another cluster, such as the one before a restore or an earlier initialization.
 	AllowOtherCluster bool
 }
@@ -42,6 +44,9 @@ func (h *Host) RestoreGroup(
 	defer func() { err = wrapError(err, "restore group %d", id) }()
 	if err = errors.Join(checkGroupID(id), checkVoters("GroupRestoreOptions.Voters", options.Voters)); err != nil {
 		return BackupGroup{}, err
+	}
+	if err = storage.RequireTermBound(options.UsedTerm, options.TrustClock); err != nil {
+		return BackupGroup{}, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	staged, err := h.core.StageGroup(ctx, backup, wire.GroupID(id), options.LastIndex, options.AllowOtherCluster)
 	if err != nil {

@@ -35,9 +35,10 @@ func (h *handler) serveGroupRestore(writer http.ResponseWriter, request *http.Re
 	withoutBody := request.Clone(request.Context())
 	withoutBody.Body = http.NoBody
 	withoutBody.ContentLength = 0
-	p := parseParameters(withoutBody, "group", "voters", "last_index", "used_term", "allow_other_cluster", "timeout")
+	p := parseParameters(withoutBody, "group", "voters", "last_index", "used_term", "trust_clock", "allow_other_cluster", "timeout")
 	id := p.getRequiredGroup()
 	options := termraft.GroupRestoreOptions{LastIndex: p.getUint("last_index", 0), UsedTerm: p.getUint("used_term", 0)}
+	options.TrustClock = p.getBool("trust_clock")
 	options.AllowOtherCluster = p.getBool("allow_other_cluster")
 	if p.getString("voters") != "" {
 		options.Voters = p.getVoters()

@@ -102,5 +102,5 @@ func TestBackupToStandardOutputIsRestorable(t *testing.T) {
 	require.NoError(t, err)
 	path := filepath.Join(command.Dir, "backup")
 	require.NoError(t, os.WriteFile(path, backup, 0o600))
-	runOfflineCommand(t, 0, "Restored 2 groups", "restore", "--cluster-id=new", "--data-dir="+t.TempDir(), "--id=1", path)
+	runOfflineCommand(t, 0, "Restored 2 groups", "restore", "--trust-clock", "--cluster-id=new", "--data-dir="+t.TempDir(), "--id=1", path)
 }

@@ -18,13 +18,14 @@ type recoverFlags struct {
 	lostHosts   []termraft.HostID
 	reportPaths []string
 	usedTerm    uint64
+	trustClock  bool
 	isConfirmed bool
 }
 
 func newRecoverCommand() *cobra.Command {
 	var f recoverFlags
 	command := &cobra.Command{
-		Use:   "recover --data-dir DIR --lost ID,... [--report FILE]... [--confirm]",
+		Use:   "recover --data-dir DIR --lost ID,... [--report FILE]... [--confirm (--used-term N | --trust-clock)]",
 		Short: "Continue the groups that have lost their majority, accepting data loss",
 		Long: `Continue the groups that have lost their majority from the newest surviving log. Entries that only
 the lost hosts had are lost, even if they were committed. Without --confirm nothing is changed.
@@ -46,8 +47,8 @@ groups when it first reaches a survivor, and does not rejoin the recovered group
 
 Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 the directory is in use.`,
 		Example: `  termraft recover --data-dir host-1 --lost 2,3
-  termraft recover --data-dir host-1 --lost 2,3 --confirm
-  termraft recover --data-dir host-1 --lost 3,4,5 --report host-1.json --report host-2.json --confirm`,
+  termraft recover --data-dir host-1 --lost 2,3 --trust-clock --confirm
+  termraft recover --data-dir host-1 --lost 3,4,5 --report host-1.json --report host-2.json --used-term 17 --confirm`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return runRecover(command, &f) },
 	}
@@ -56,7 +57,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 	flags.Var(newDecimalListValue(&f.lostHosts), "lost", "`IDs` of the hosts whose disks are given up, comma-separated")
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
-	addUsedTermFlag(command, &f.usedTerm)
+	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
 	flags.BoolVar(&f.isConfirmed, "confirm", false, "carry out the plan")
 	command.MarkFlagsOneRequired("lost", "report")
 	return command
@@ -64,7 +65,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
-		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm,
+		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
 		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)),
 	}
 	for i, path := range flags.reportPaths {
@@ -95,7 +96,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 		}
 	})
 	if err == nil && hasChanges && !flags.isConfirmed {
-		err = attentionError{errors.New("nothing was changed; add --confirm to carry out this plan")}
+		err = attentionError{errors.New("nothing was changed; add --confirm, with --used-term or --trust-clock, to carry out this plan")}
 	}
 	return err
 }

@@ -118,7 +118,7 @@ func TestRecoverCommandWithTwoSurvivors(t *testing.T) {
 	c.killHosts(1, 2)
 	runOfflineCommand(t, exitFailure, "host 2 may hold a newer log", "recover", c.getDataFlag(1), "--lost=3,4,5")
 
-	arguments := []string{"recover", "--lost=3,4,5"}
+	arguments := []string{"recover", "--trust-clock", "--lost=3,4,5"}
 	for id := 1; id <= 2; id++ {
 		path := c.getDataDir(id) + ".json"
 		report := runOfflineCommand(t, 0, `"intact"`, "inspect", c.getDataFlag(id), "--json")
@@ -209,13 +209,14 @@ func TestRestoreCommand(t *testing.T) {
 	require.NoError(t, os.WriteFile(truncatedPath, backup[:len(backup)/2], 0o600))
 	runOfflineCommand(t, 0, `all 300 groups of cluster "original"`, "restore", "--verify", path)
 	runOfflineCommand(t, exitFailure, "truncated or damaged", "restore", "--verify", truncatedPath)
+	runOfflineCommand(t, exitFailure, "--trust-clock", "restore", "--data-dir="+t.TempDir(), "--cluster-id=restored", "--id=1", path)
 	runOfflineCommand(t, exitFailure, "UsedTerm is 9000000000000000000", "restore", "--data-dir="+t.TempDir(),
 		"--cluster-id=restored", "--id=1", "--used-term=9000000000000000000", path)
 
 	c := newServedCluster(t, "restored", 3)
 	for id := 1; id <= 3; id++ {
 		arguments := []string{
-			"restore", c.getDataFlag(id), "--cluster-id=restored", fmt.Sprint("--id=", id), "--voters=1,2,3",
+			"restore", "--trust-clock", c.getDataFlag(id), "--cluster-id=restored", fmt.Sprint("--id=", id), "--voters=1,2,3",
 		}
 		runOfflineCommand(t, exitFailure, "truncated or damaged", append(arguments, truncatedPath)...)
 		runOfflineCommand(t, 0, "Restored 300 groups", append(arguments, path)...)
@@ -234,7 +235,7 @@ func TestRecoverChecksItsHostsAndReports(t *testing.T) {
 	runOfflineCommand(t, exitFailure, "host 99, which is unknown", "recover", c.getDataFlag(1), "--lost=99", "--confirm")
 	report := string(runOfflineCommand(t, 0, "", "inspect", c.getDataFlag(1), "--json"))
 	path := filepath.Join(t.TempDir(), "report.json")
-	arguments := []string{"recover", c.getDataFlag(1), "--report=" + path}
+	arguments := []string{"recover", "--trust-clock", c.getDataFlag(1), "--report=" + path}
 	require.NoError(t, os.WriteFile(path, []byte("\ufeff"+strings.ReplaceAll(report, "\n", "\r\n")), 0o600))
 	runOfflineCommand(t, 0, "keep 300", arguments...)
 	require.NoError(t, os.WriteFile(path, []byte(`{"host_id": 2,`+report[1:]), 0o600))

@@ -19,13 +19,13 @@ type restoreFlags struct {
 	dataDirectory, clusterID string
 	hostID, usedTerm         uint64
 	voters                   []termraft.HostID
-	verifyOnly               bool
+	verifyOnly, trustClock   bool
 }
 
 func newRestoreCommand() *cobra.Command {
 	var f restoreFlags
 	command := &cobra.Command{
-		Use:   "restore --data-dir DIR --cluster-id NEW --id ID BACKUP...",
+		Use:   "restore --data-dir DIR --cluster-id NEW --id ID (--used-term N | --trust-clock) BACKUP...",
 		Short: "Create the data directory of a new cluster's host from backups",
 		Long: `Create the data directory of one host of a new cluster from backups. "-" reads standard input.
 
@@ -40,8 +40,8 @@ Do not restore one host of a running cluster: start it with an empty directory, 
 
 Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 		Example: `  termraft restore --verify monday.backup
-  termraft restore --data-dir host-1 --cluster-id scheduler-2 --id 1 monday.backup
-  termraft restore --data-dir test --cluster-id test --id 1 --voters 1 host-1.backup host-4.backup`,
+  termraft restore --data-dir host-1 --cluster-id scheduler-2 --id 1 --trust-clock monday.backup
+  termraft restore --data-dir test --cluster-id test --id 1 --trust-clock --voters 1 host-1.backup host-4.backup`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error { return runRestore(command, &f, paths) },
 	}
@@ -52,7 +52,7 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID in the new cluster")
 	flags.Var(newDecimalListValue(&f.voters), "voters",
 		"host `IDs` that become every group's voters, instead of the backup's")
-	addUsedTermFlag(command, &f.usedTerm)
+	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
 	flags.BoolVar(&f.verifyOnly, "verify", false, "only verify and describe the backups")
 	command.MarkFlagsRequiredTogether("data-dir", "cluster-id", "id")
 	command.MarkFlagsOneRequired("data-dir", "verify")
@@ -60,9 +60,11 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	return command
 }
 
-func addUsedTermFlag(command *cobra.Command, usedTerm *uint64) {
+func addTermBoundFlags(command *cobra.Command, usedTerm *uint64, trustClock *bool) {
 	command.Flags().Var(newDecimalValue(usedTerm, 0), "used-term",
 		"highest `term` in use as a fencing token; the new terms exceed it, whatever the clock says")
+	command.Flags().BoolVar(trustClock, "trust-clock", false,
+		"instead of --used-term: no earlier restore or recovery had a clock or a --used-term ahead of this clock")
 }
 
 // openBackup opens the file at path, or standard input for "-".
@@ -88,7 +90,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 	}
 	groups, err := termraft.RestoreDataDir(termraft.RestoreOptions{
 		DataDir: flags.dataDirectory, ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID),
-		Voters: flags.voters, UsedTerm: flags.usedTerm,
+		Voters: flags.voters, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
 	}, backups...)
 	if err != nil {
 		return err

@@ -20,7 +20,7 @@ type restoreGroupFlags struct {
 func newRestoreGroupCommand() *cobra.Command {
 	var f restoreGroupFlags
 	command := &cobra.Command{
-		Use:   "restore-group GROUP_ID BACKUP",
+		Use:   "restore-group GROUP_ID BACKUP (--used-term N | --trust-clock)",
 		Short: "Create one group in a running cluster from a backup",
 		Long: `Upload a backup to the host of --address, which creates one group from it. "-" reads standard input.
 
@@ -29,8 +29,8 @@ one of the voters, and all voters must run. The group gets higher terms than any
 After an interruption, repeat the command with the same --address and --voters.
 
 ` + clusterExitCodes,
-		Example: `  termraft restore-group 7 monday.backup --address 127.0.0.1:7101
-  termraft restore-group 7 halted.backup --last-index 1233 --voters 1,2,4`,
+		Example: `  termraft restore-group 7 monday.backup --trust-clock --address 127.0.0.1:7101
+  termraft restore-group 7 halted.backup --trust-clock --last-index 1233 --voters 1,2,4`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return runRestoreGroup(command, &f, arguments[0], arguments[1])
@@ -41,7 +41,7 @@ After an interruption, repeat the command with the same --address and --voters.
 	flags.Var(newDecimalListValue(&f.Voters), "voters", "host `IDs` of the voters, instead of the backup's")
 	flags.Var(newDecimalValue(&f.LastIndex, 0), "last-index", "drop the backup's entries after this `index`")
 	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup of another cluster")
-	addUsedTermFlag(command, &f.UsedTerm)
+	addTermBoundFlags(command, &f.UsedTerm, &f.TrustClock)
 	return command
 }
 
@@ -63,6 +63,9 @@ func runRestoreGroup(command *cobra.Command, flags *restoreGroupFlags, idText, p
 	query := url.Values{
 		"group": {fmt.Sprint(id)}, "voters": {joinValues(flags.Voters, ",")},
 		"last_index": {fmt.Sprint(flags.LastIndex)}, "used_term": {fmt.Sprint(flags.UsedTerm)},
+	}
+	if flags.TrustClock {
+		query.Set("trust_clock", "true")
 	}
 	if flags.AllowOtherCluster {
 		query.Set("allow_other_cluster", "true") // a host of an earlier release refuses the parameter

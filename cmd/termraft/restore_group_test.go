@@ -41,18 +41,19 @@ func TestGroupIsPrintedAndRestoredInARunningCluster(t *testing.T) {
 	require.NoError(t, os.WriteFile(path+".short", backup[:len(backup)-1], 0o600))
 	c.waitForTask(1, http.MethodPut, 1, "after")
 	for line, expectedText := range map[string]string{
-		"entries 1 9999":                     "ends at index",
-		"entries 1 3 2":                      "ascending order",
-		"entries 99 1":                       "does not exist",
-		"restore-group 1 " + path:            "exists already",
-		"restore-group 99 " + path:           "does not hold this group",
-		"restore-group 1 " + path + ".short": "truncated",
+		"entries 1 9999":                                   "ends at index",
+		"entries 1 3 2":                                    "ascending order",
+		"entries 99 1":                                     "does not exist",
+		"restore-group --trust-clock 1 " + path:            "exists already",
+		"restore-group 1 " + path:                          "--trust-clock",
+		"restore-group --trust-clock 99 " + path:           "does not hold this group",
+		"restore-group --trust-clock 1 " + path + ".short": "truncated",
 	} {
 		c.runCommand(1, expectedText, line, 1)
 	}
 	c.runCommand(0, "is destroyed", "groups destroy 1 --confirm")
-	c.runCommand(0, "on hosts 1,2,3", "restore-group 1 "+path, 2)
-	c.runCommand(1, "exists already", "restore-group 1 "+path, 2)
+	c.runCommand(0, "on hosts 1,2,3", "restore-group --trust-clock 1 "+path, 2)
+	c.runCommand(1, "exists already", "restore-group --trust-clock 1 "+path, 2)
 	c.waitForTask(3, http.MethodGet, 1, "before")
 	url := fmt.Sprintf("http://%s/v1/groups/1/tasks/after", c.ports[2])
 	expectResponse(t, http.DefaultClient, http.MethodGet, url, "", http.StatusNotFound)

@@ -204,7 +204,7 @@ func TestBackupRestoresIntoEmptyDatabases(t *testing.T) {
 		disks := newDisks()
 		for i, d := range disks {
 			options := termraft.RestoreOptions{
-				DataDir: "/data", ClusterID: "restored", HostID: termraft.HostID(i + 1), FS: d.log,
+				DataDir: "/data", ClusterID: "restored", HostID: termraft.HostID(i + 1), FS: d.log, TrustClock: true,
 			}
 			_, err = termraft.RestoreDataDir(options, bytes.NewReader(backup.Bytes()))
 			require.NoError(t, err)

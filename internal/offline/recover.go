@@ -14,10 +14,11 @@ import (
 
 // RecoveryOptions configures PlanRecovery. termraft.RecoveryOptions documents the fields.
 type RecoveryOptions struct {
-	Log       wal.Options
-	LostHosts []wire.HostID
-	Reports   []Report
-	UsedTerm  uint64
+	Log        wal.Options
+	LostHosts  []wire.HostID
+	Reports    []Report
+	UsedTerm   uint64
+	TrustClock bool
 }
 
 // Action is what a recovery does to one replica.
@@ -46,7 +47,7 @@ type Plan struct {
 	// AddsLostHosts says that the plan changes no replica, and only records the lost hosts and the other survivors.
 	AddsLostHosts bool
 
-	log      wal.Options
+	options  *RecoveryOptions
 	recovery *storage.Recovery
 	// storesFences says that this host or another survivor changes a replica.
 	storesFences bool
@@ -72,7 +73,7 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	plan := &Plan{Directory: own, Decisions: decisions, log: options.Log, recovery: &planner.recovery}
+	plan := &Plan{Directory: own, Decisions: decisions, options: &options, recovery: &planner.recovery}
 	state := own.Log.Host.State
 	replaced := map[wire.GroupID]uint64{}
 	for i, decision := range decisions {
@@ -122,13 +123,16 @@ func (r *Report) lacksFences(generations map[wire.HostID]uint64) bool {
 
 // Execute changes the data directory, unless the plan has nothing to do.
 func (p *Plan) Execute() error {
+	if err := storage.RequireTermBound(p.options.UsedTerm, p.options.TrustClock); err != nil && p.storesFences {
+		return err
+	}
 	if p.storesFences || len(p.recovery.WithdrawnFences) > 0 {
-		return storage.Recover(p.log, p.recovery)
+		return storage.Recover(p.options.Log, p.recovery)
 	}
 	if !p.AddsLostHosts {
 		return nil
 	}
-	return storage.UpdateHostState(p.log, func(stored *wire.StoredHost) error {
+	return storage.UpdateHostState(p.options.Log, func(stored *wire.StoredHost) error {
 		stored.State.Registry = p.recovery.Registry
 		return nil
 	})

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -15,6 +16,17 @@ const (
 	// maxUsedTerm leaves room for arithmetic.
 	maxUsedTerm = 1 << 62
 )
+
+// RequireTermBound fails unless the operator has said what bounds the terms in use: usedTerm, or with trustClock the clock.
+// No stored data shows whether another machine, with a clock that was ahead, has continued the same history.
+func RequireTermBound(usedTerm uint64, trustClock bool) error {
+	if usedTerm != 0 || trustClock {
+		return nil
+	}
+	return errors.New("the new terms must exceed every fencing token in use; pass the highest term that has been used as " +
+		"UsedTerm (--used-term), or pass TrustClock (--trust-clock) if no earlier restore or recovery had a clock or a " +
+		"UsedTerm that is ahead of this machine's clock")
+}
 
 // ComputeRecoveryTerm returns the term in which a history that is known up to lastTerm, and existed at savedAt,
 // continues. An earlier restore or recovery may have continued it already. Only usedTerm, if the operator knows it, or

@@ -170,7 +170,7 @@ func (s *disasterScenario) recoverDirectories(
 	survivors, lost []*host, lostGroups []termraft.GroupID, retainedTime time.Duration,
 ) error {
 	s.drawUsedTerm()
-	options := termraft.RecoveryOptions{LostHosts: listHostIDs(lost), UsedTerm: s.usedTerm}
+	options := termraft.RecoveryOptions{LostHosts: listHostIDs(lost), UsedTerm: s.usedTerm, TrustClock: true}
 	for _, h := range survivors {
 		report, err := termraft.InspectDataDir(h.dataDirectory)
 		if err != nil {

@@ -52,7 +52,7 @@ func (c *cluster) runOffline(random *rand.Rand, h *host, rule string, operation 
 // restoreHost offers a damaged backup, and then restores the intact ones into the same directory, often with crashes.
 func (s *disasterScenario) restoreHost(random *rand.Rand, h *host, voters []termraft.HostID) {
 	options := termraft.RestoreOptions{
-		DataDir: h.dataDirectory, ClusterID: s.ClusterID, HostID: h.id, Voters: voters, UsedTerm: s.usedTerm,
+		DataDir: h.dataDirectory, ClusterID: s.ClusterID, HostID: h.id, Voters: voters, UsedTerm: s.usedTerm, TrustClock: true,
 	}
 	var (
 		contents [][]byte

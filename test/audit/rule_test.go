@@ -123,7 +123,7 @@ func TestRestoreRulesRejectAnAcceptedBackupAndAPartialDirectory(t *testing.T) {
 	requireNoError(t, h.WaitReady(t.Context()))
 	_, err := h.Backup(t.Context(), &content, termraft.BackupOptions{})
 	requireNoError(t, err)
-	options := termraft.RestoreOptions{DataDir: t.TempDir(), ClusterID: "restored", HostID: 1}
+	options := termraft.RestoreOptions{DataDir: t.TempDir(), ClusterID: "restored", HostID: 1, TrustClock: true}
 	stored := []termraft.GroupID{fullGroup}
 	damaged := damageBackup(rand.New(rand.NewPCG(1, 1)), content.Bytes())
 	requireNoError(t, checkBackupRefusal(options, [][]byte{damaged}, 0))

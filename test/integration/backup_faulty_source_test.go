@@ -98,7 +98,7 @@ func TestGroupThatAnApplyBatchErrorHasHaltedIsRestoredWithoutTheEntry(t *testing
 		backup := c.takeBackup(1, termraft.BackupOptions{})
 		c.expectStaleFlags(backup, false)
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
-		_, err = c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{LastIndex: lastIndex})
+		_, err = c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{LastIndex: lastIndex, TrustClock: true})
 		c.checkError(err)
 		c.expectCommands(1, 1, "first")
 	})
@@ -121,7 +121,7 @@ func TestGroupThatRequiresALaterAppVersionIsBackedUp(t *testing.T) {
 		c.usesCallback, c.placement = true, nil
 		c.restartHosts(1)
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
-		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{})
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{TrustClock: true})
 		c.checkError(err)
 		c.expectCommands(1, 1, "first", "second")
 	})

@@ -34,7 +34,7 @@ func (c *directoryCluster) restoreHost(id termraft.HostID, backups ...[]byte) er
 		readers = append(readers, bytes.NewReader(backup))
 	}
 	_, err := termraft.RestoreDataDir(termraft.RestoreOptions{
-		DataDir: c.getDataDir(id), ClusterID: c.clusterID, HostID: id, Voters: c.hostIDs, FS: c.disks[id],
+		DataDir: c.getDataDir(id), ClusterID: c.clusterID, HostID: id, Voters: c.hostIDs, FS: c.disks[id], TrustClock: true,
 	}, readers...)
 	return err
 }

@@ -43,7 +43,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		c.clusterID = "restored"
 		c.usesMemory = false
 		for _, host := range c.hostIDs {
-			options := termraft.RestoreOptions{DataDir: c.getDataDir(host), ClusterID: c.clusterID, HostID: host}
+			options := termraft.RestoreOptions{DataDir: c.getDataDir(host), ClusterID: c.clusterID, HostID: host, TrustClock: true}
 			_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
 			c.checkError(err)
 		}

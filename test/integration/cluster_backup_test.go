@@ -23,7 +23,7 @@ func (c *directoryCluster) restoreCluster(backup []byte) *directoryCluster {
 	restored.configure = restored.configureZone
 	for _, id := range restored.hostIDs {
 		_, err := termraft.RestoreDataDir(termraft.RestoreOptions{
-			DataDir: restored.getDataDir(id), ClusterID: restored.clusterID, HostID: id,
+			DataDir: restored.getDataDir(id), ClusterID: restored.clusterID, HostID: id, TrustClock: true,
 		}, bytes.NewReader(backup))
 		if err != nil {
 			c.expectErrorText(err, "is a voter of none")
@@ -94,10 +94,10 @@ func TestBackupTurnsToAnotherReplicaIfItsSourceStops(t *testing.T) {
 
 		restored := c.restoreCluster(output.Bytes())
 		restored.expectCommandsOn([]hostID{3, 4, 5}, 1, "first", largeCommand)
-		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, bytes.NewReader(output.Bytes()), termraft.GroupRestoreOptions{})
+		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, bytes.NewReader(output.Bytes()), termraft.GroupRestoreOptions{TrustClock: true})
 		expectMessage(c.T, err, `the backup is of cluster "original", but this is cluster "restored"`)
 		c.checkError(restored.hosts[3].DestroyGroup(c.newContext(), 1))
-		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, output, termraft.GroupRestoreOptions{AllowOtherCluster: true})
+		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, output, termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true})
 		c.checkError(err)
 		restored.expectCommands(3, 1, "first", largeCommand)
 	})
@@ -157,7 +157,7 @@ func TestRestoreGroupKeepsThePlacement(t *testing.T) {
 	runManagedCluster(t, 3, func(c *directoryCluster) {
 		backup := c.takeBackup(1, termraft.BackupOptions{})
 		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
-		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{})
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{TrustClock: true})
 		c.checkError(err)
 		time.Sleep(electionTimeout)
 		expectEqual(c.T, "managed groups", c.describePlacement().ManagedGroupCount, managedGroupCount)

@@ -81,7 +81,7 @@ func (c *databaseCluster) restoreDatabaseGroup(backup *bytes.Buffer, lastIndex u
 		_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{ID: databaseGroup, StateMachine: c.machines[host]})
 		requireNoError(c.t, err)
 	}
-	restoreOptions := termraft.GroupRestoreOptions{LastIndex: lastIndex}
+	restoreOptions := termraft.GroupRestoreOptions{LastIndex: lastIndex, TrustClock: true}
 	_, err := c.GetHost(1).RestoreGroup(newTimeout(c.t, 2*recoveryBound), databaseGroup, backup, restoreOptions)
 	requireNoError(c.t, err)
 }
@@ -175,7 +175,7 @@ func (c *databaseCluster) startRecoveryWithoutDatabase(lossHost hostID) (reports
 
 func (c *databaseCluster) recoverWithReports(host hostID, reports []termraft.DataDirReport) error {
 	_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
-		DataDir: termrafttest.DataDir, LostHosts: []hostID{3, 4}, FS: c.GetDisk(host), Reports: reports,
+		DataDir: termrafttest.DataDir, LostHosts: []hostID{3, 4}, FS: c.GetDisk(host), Reports: reports, TrustClock: true,
 	})
 	return err
 }

@@ -18,7 +18,7 @@ func (c *directoryCluster) restoreToNewDisks() {
 	c.clusterID = "restored"
 	for _, host := range c.hostIDs {
 		c.disks[host] = vfs.NewMemory()
-		options := termraft.RestoreOptions{DataDir: c.getDataDir(host), ClusterID: c.clusterID, HostID: host, FS: c.disks[host]}
+		options := termraft.RestoreOptions{DataDir: c.getDataDir(host), ClusterID: c.clusterID, HostID: host, FS: c.disks[host], TrustClock: true}
 		_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
 		c.checkError(err)
 	}

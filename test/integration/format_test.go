@@ -264,7 +264,7 @@ func expectArchiveOpens(t *testing.T, path string) {
 	config := newArchiveConfig(t, 1, filepath.Join(root, "restored"))
 	config.ClusterID = "restored"
 	_, err := termraft.RestoreDataDir(
-		termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1},
+		termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1, TrustClock: true},
 		bytes.NewReader(readWholeFile(t, root, "backup")))
 	requireNoError(t, err)
 	expectArchivedState(t, openHost(t, config), root)
@@ -299,7 +299,7 @@ func TestNewerFormatIsRefusedAndLeftUntouched(t *testing.T) {
 
 	_, openErr := termraft.Open(newArchiveConfig(t, 1, directory))
 	_, inspectErr := termraft.InspectDataDir(directory)
-	_, recoverErr := termraft.RecoverDataDir(termraft.RecoveryOptions{DataDir: directory, LostHosts: []hostID{2}})
+	_, recoverErr := termraft.RecoverDataDir(termraft.RecoveryOptions{DataDir: directory, LostHosts: []hostID{2}, TrustClock: true})
 	_, verifyErr := termraft.VerifyBackup(bytes.NewReader(backup))
 	for _, err := range []error{openErr, inspectErr, recoverErr, verifyErr, termraft.AdoptDataDir(directory)} {
 		expectMessage(t, err, "format version", fmt.Sprint(newerVersion), "this build reads only")

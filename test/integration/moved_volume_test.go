@@ -214,7 +214,7 @@ func TestMajorityThatIsRemountedAfterItsReplacementWaitsForTheOperator(t *testin
 				if isRecovered {
 					c.stopHosts(1)
 					_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
-						DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: listHosts(2, 3),
+						DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: listHosts(2, 3), TrustClock: true,
 					})
 					c.checkError(err)
 					c.wipeHosts(2, 3)

@@ -25,7 +25,7 @@ func TestOfflineFunctionsLeaveFilesOfServiceUser(t *testing.T) {
 	requireNoError(t, os.Chown(mountPoint, os.Geteuid(), -1))
 
 	_, recoverErr := termraft.RecoverDataDir(termraft.RecoveryOptions{
-		DataDir: filepath.Join(root, "host-2"), LostHosts: []termraft.HostID{1, 3},
+		DataDir: filepath.Join(root, "host-2"), LostHosts: []termraft.HostID{1, 3}, TrustClock: true,
 	})
 	_, restoreErr := termraft.RestoreDataDir(
 		termraft.RestoreOptions{DataDir: filepath.Join(root, "restored"), ClusterID: "restored", HostID: 1, UsedTerm: 1},

@@ -30,7 +30,7 @@ func runAfterRecoveryAhead(t *testing.T, offset time.Duration, test func(c *dire
 		usedTerm := c.getGroup(1, 1).Status().Term
 		c.stopHosts(1, 4)
 		test(c, termraft.RecoveryOptions{
-			DataDir: c.getDataDir(2), FS: c.disks[2], LostHosts: []hostID{1, 3}, Reports: c.inspectDisks(2, 4),
+			DataDir: c.getDataDir(2), FS: c.disks[2], LostHosts: []hostID{1, 3}, Reports: c.inspectDisks(2, 4), TrustClock: true,
 		}, usedTerm)
 	})
 }
@@ -66,7 +66,7 @@ func TestSurvivorThatPromotesNothingRefusesAClockThatIsBehind(t *testing.T) {
 		time.Sleep(recoveryBound)
 		c.stopAllHosts()
 		reports := c.inspectDisks(1, 2)
-		options := termraft.RecoveryOptions{DataDir: c.getDataDir(2), FS: c.disks[2], LostHosts: listHosts(3, 5), Reports: reports}
+		options := termraft.RecoveryOptions{DataDir: c.getDataDir(2), FS: c.disks[2], LostHosts: listHosts(3, 5), Reports: reports, TrustClock: true}
 		plan, err := termraft.PlanRecovery(options)
 		c.checkError(err)
 		expectEqual(c.T, "the number of promotions", plan.CountActions(termraft.RecoveryPromote), 0)

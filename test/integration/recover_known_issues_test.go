@@ -2,10 +2,8 @@ package termraft_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
@@ -21,30 +19,6 @@ func TestRecoveryDoesNotServeBesideLostHostsThatAreOnlyCutOff(t *testing.T) {
 			c.startHosts(1)
 			c.expectNoAnswers(1, 1)
 		})
-	})
-}
-
-// Each synctest bubble starts at the same time. See journal/bug-terms-after-a-clock-that-was-ahead.md.
-func TestSecondRestoreHasHigherTermsThanOneWhoseClockWasAhead(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected one above", func(t *testing.T) {
-		var backup []byte
-		var usedTerm uint64
-		restoreBackup := func(t *testing.T, clusterID string) {
-			restored, err := restoreWithUsedTerm(t, clusterID, backup, 0)
-			requireNoError(t, err)
-			restored.startHosts(1)
-			restored.waitForVoters(1)
-			usedTerm = restored.expectTermAbove(1, usedTerm)
-		}
-		synctest.Test(t, func(t *testing.T) {
-			c := newDirectoryCluster(t, "original", 1, 1)
-			c.startNewCluster(1)
-			c.waitForVoters(1)
-			backup = c.takeBackup(1, termraft.BackupOptions{})
-			time.Sleep(time.Hour)
-			restoreBackup(t, "second")
-		})
-		synctest.Test(t, func(t *testing.T) { restoreBackup(t, "third") })
 	})
 }
 

@@ -28,7 +28,7 @@ func (c *directoryCluster) recoverHost(
 	id termraft.HostID, reports []termraft.DataDirReport, lostHosts ...termraft.HostID,
 ) (*termraft.RecoveryPlan, error) {
 	plan, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
-		DataDir: c.getDataDir(id), LostHosts: lostHosts, Reports: reports, FS: c.disks[id],
+		DataDir: c.getDataDir(id), LostHosts: lostHosts, Reports: reports, FS: c.disks[id], TrustClock: true,
 	})
 	return &plan, err
 }
@@ -59,7 +59,7 @@ func TestRecoverRegrowsManyGroupsFromOneSurvivor(t *testing.T) {
 		c.proposeToGroups(1, "second")
 		oldTerm := c.getGroup(1, 1).Status().Term
 		c.wipeHosts(2, 3)
-		options := termraft.RecoveryOptions{DataDir: c.getDataDir(1), LostHosts: []termraft.HostID{2, 3}}
+		options := termraft.RecoveryOptions{DataDir: c.getDataDir(1), LostHosts: []termraft.HostID{2, 3}, TrustClock: true}
 		if _, err = termraft.RecoverDataDir(options); !errors.Is(err, vfs.ErrLocked) {
 			c.Fatalf("the recovery of a running host gave %v, expected ErrLocked", err)
 		}

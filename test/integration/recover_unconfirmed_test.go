@@ -176,7 +176,7 @@ func TestBackupDoesNotTakeAnUnconfirmedRecoveryForAMajority(t *testing.T) {
 		options.AllowStale = true
 		restored := newDirectoryCluster(c.T, "restored", 4, 0)
 		_, err = termraft.RestoreDataDir(termraft.RestoreOptions{
-			DataDir: restored.getDataDir(4), ClusterID: "restored", HostID: 4, Voters: []hostID{4},
+			DataDir: restored.getDataDir(4), ClusterID: "restored", HostID: 4, Voters: []hostID{4}, TrustClock: true,
 		}, bytes.NewReader(c.takeBackup(4, options)))
 		c.checkError(err)
 		restored.startHosts(4)

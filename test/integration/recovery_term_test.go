@@ -65,7 +65,7 @@ func TestSecondRecoveryFromOneHistoryReusesNoTerm(t *testing.T) {
 func restoreWithUsedTerm(t *testing.T, clusterID string, backup []byte, usedTerm uint64) (*directoryCluster, error) {
 	c := newDirectoryCluster(t, clusterID, 1, 1)
 	_, err := termraft.RestoreDataDir(termraft.RestoreOptions{
-		DataDir: c.getDataDir(1), ClusterID: clusterID, HostID: 1, Voters: c.hostIDs, UsedTerm: usedTerm,
+		DataDir: c.getDataDir(1), ClusterID: clusterID, HostID: 1, Voters: c.hostIDs, UsedTerm: usedTerm, TrustClock: true,
 	}, bytes.NewReader(backup))
 	return c, err
 }
@@ -100,7 +100,7 @@ func TestRestoreRefusesAClockThatIsBehindTheBackup(t *testing.T) {
 func TestRestoreAndRecoveryRefuseAClockThatIsBehindTheTerms(t *testing.T) {
 	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
 		usedTerm := uint64(time.Now().AddDate(1, 0, 0).UnixMicro())
-		options := termraft.RecoveryOptions{DataDir: c.getDataDir(1), LostHosts: []hostID{2, 3}, UsedTerm: usedTerm}
+		options := termraft.RecoveryOptions{DataDir: c.getDataDir(1), LostHosts: []hostID{2, 3}, UsedTerm: usedTerm, TrustClock: true}
 		for range 2 {
 			c.stopHosts(1)
 			c.wipeHosts(2, 3)

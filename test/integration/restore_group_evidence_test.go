@@ -59,10 +59,10 @@ func TestRestoreGroupRefusesAnotherClusterThatWasNeverInitialized(t *testing.T) 
 		}
 
 		own.checkError(own.hosts[1].DestroyGroup(own.newContext(), 1))
-		expectError(c.T, restoreGroup(otherBackup, termraft.GroupRestoreOptions{}), termraft.ErrInvalidChange)
-		own.checkError(restoreGroup(ownBackup, termraft.GroupRestoreOptions{}))
+		expectError(c.T, restoreGroup(otherBackup, termraft.GroupRestoreOptions{TrustClock: true}), termraft.ErrInvalidChange)
+		own.checkError(restoreGroup(ownBackup, termraft.GroupRestoreOptions{TrustClock: true}))
 		own.checkError(own.hosts[1].DestroyGroup(own.newContext(), 1))
-		own.checkError(restoreGroup(otherBackup, termraft.GroupRestoreOptions{AllowOtherCluster: true}))
+		own.checkError(restoreGroup(otherBackup, termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true}))
 		own.expectCommands(1, 1, "first", "second")
 	})
 }

@@ -49,7 +49,7 @@ func (c *restoreFixture) restoreWith(host hostID, options termraft.GroupRestoreO
 }
 
 func (c *restoreFixture) restoreGroup(host hostID, voters ...hostID) error {
-	return c.restoreWith(host, termraft.GroupRestoreOptions{Voters: voters})
+	return c.restoreWith(host, termraft.GroupRestoreOptions{Voters: voters, TrustClock: true})
 }
 
 func (c *restoreFixture) expectRestored(hosts ...hostID) {
@@ -94,8 +94,8 @@ func TestRestoreGroupRefusesInvalidInput(t *testing.T) {
 		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
 		c.expectErrorText(c.restoreGroup(1), "host 1 is not among the voters [2 3 4]")
 		c.expectErrorText(c.restoreGroup(1, 1, 9), "host 9")
-		c.expectErrorText(c.restoreWith(1, termraft.GroupRestoreOptions{LastIndex: 1}), "can end only at the indexes")
-		_, err := c.hosts[1].RestoreGroup(c.Context(), 2, bytes.NewReader(c.backup), termraft.GroupRestoreOptions{})
+		c.expectErrorText(c.restoreWith(1, termraft.GroupRestoreOptions{LastIndex: 1, TrustClock: true}), "can end only at the indexes")
+		_, err := c.hosts[1].RestoreGroup(c.Context(), 2, bytes.NewReader(c.backup), termraft.GroupRestoreOptions{TrustClock: true})
 		c.expectErrorText(err, "does not hold this group")
 		c.backup = c.backup[:len(c.backup)-1]
 		expectError(c.T, c.restoreGroup(1, 1), termraft.ErrInvalidBackup)
@@ -274,7 +274,7 @@ func TestHaltedGroupIsRestoredWithoutItsLastEntries(t *testing.T) {
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
 		expectError(c.T, c.restoreGroup(1), termraft.ErrHalted)
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
-		c.checkError(c.restoreWith(1, termraft.GroupRestoreOptions{LastIndex: index - 1}))
+		c.checkError(c.restoreWith(1, termraft.GroupRestoreOptions{LastIndex: index - 1, TrustClock: true}))
 		c.waitForVoters(c.hostIDs...)
 		_, err = c.getGroup(2, 1).ProposeOnce(c.Context(), client, 1, []byte("third"))
 		c.checkError(err)

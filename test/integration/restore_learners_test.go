@@ -24,7 +24,7 @@ func TestRestoreGroupKeepsTheLearnersOfARecovery(t *testing.T) {
 		c.startHosts(2, 3)
 		c.waitForMembers(1, 1, 2, 3)
 		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
-		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{})
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{TrustClock: true})
 		c.checkError(err)
 		c.waitForMembers(1, 1, 2, 3)
 		c.expectCommandsOn(c.hostIDs, 1, "first")

@@ -123,7 +123,7 @@ func TestRestoreGroupRefusesAnotherClusterWithTheSameID(t *testing.T) {
 		c.wipeHosts(c.hostIDs...)
 		c.startNewCluster(c.hostIDs...)
 		c.expectErrorText(c.restoreGroup(1), "the backup is of another cluster")
-		c.checkError(c.restoreWith(1, termraft.GroupRestoreOptions{AllowOtherCluster: true}))
+		c.checkError(c.restoreWith(1, termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true}))
 		c.expectRestored(c.hostIDs...)
 	})
 }
@@ -188,7 +188,7 @@ func TestRestoreKeepsNonVoters(t *testing.T) {
 			c.wipeHosts(c.hostIDs...)
 			c.clusterID, c.usesMemory = "restored", false
 			for _, id := range listHosts(1, last) {
-				options := termraft.RestoreOptions{DataDir: c.getDataDir(id), ClusterID: c.clusterID, HostID: id}
+				options := termraft.RestoreOptions{DataDir: c.getDataDir(id), ClusterID: c.clusterID, HostID: id, TrustClock: true}
 				_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
 				c.checkError(err)
 			}
@@ -205,7 +205,7 @@ func TestRestoreGroupKeepsNonVoters(t *testing.T) {
 	runWithNonVoter(t, func(c *directoryCluster, backup []byte) {
 		c.commitCommand(1, 1, "after the backup")
 		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
-		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{})
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), termraft.GroupRestoreOptions{TrustClock: true})
 		c.checkError(err)
 		c.expectServingNonVoter(4, "first")
 	})

@@ -35,7 +35,7 @@ func expectOlderBackupDoesNotServe(t *testing.T, v mixedRestore) {
 			} else if slices.Contains(voters, host) {
 				olderVoters = append(olderVoters, host)
 			}
-			options := termraft.RestoreOptions{DataDir: restored.getDataDir(host), ClusterID: restored.clusterID, HostID: host}
+			options := termraft.RestoreOptions{DataDir: restored.getDataDir(host), ClusterID: restored.clusterID, HostID: host, TrustClock: true}
 			_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
 			c.checkError(err)
 			restored.startHosts(host)

@@ -171,7 +171,7 @@ func TestBackupHoldsTheStateOfADatabase(t *testing.T) {
 
 func (c *databaseCluster) recoverHost1() error {
 	_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
-		DataDir: termrafttest.DataDir, LostHosts: []hostID{2, 3}, FS: c.GetDisk(1),
+		DataDir: termrafttest.DataDir, LostHosts: []hostID{2, 3}, FS: c.GetDisk(1), TrustClock: true,
 	})
 	return err
 }

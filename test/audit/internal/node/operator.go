@@ -50,7 +50,7 @@ func (n *node) executeOperatorAction(command Command, reply *Reply) (isHandled b
 func (n *node) restoreGroup(ctx context.Context, command Command) error {
 	content, err := os.ReadFile(command.Path)
 	if err == nil {
-		options := termraft.GroupRestoreOptions{Voters: command.InitialVoters, UsedTerm: command.UsedTerm}
+		options := termraft.GroupRestoreOptions{Voters: command.InitialVoters, UsedTerm: command.UsedTerm, TrustClock: true}
 		_, err = n.host.RestoreGroup(ctx, command.Group, bytes.NewReader(content), options)
 	}
 	return err
