@@ -48,8 +48,7 @@ func (h *Host) InitCluster(ctx context.Context) error {
 // unknown or answers.
 //
 // The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions, and learns the
-// rest from the hosts. Before [Host.FinalizeUpgrade] it keeps only the copy's group ids and destructions, and every
-// group is pinned.
+// rest from the hosts.
 // If no copy survives, it starts empty. A group of which no host has any data is then forgotten, so a program that starts
 // it with InitialVoters creates it again.
 func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {

@@ -53,8 +53,7 @@ It waits for an answer from every host that --lost does not name. An empty data 
 because its volume may only be missing. The lost hosts are refused until their directories are empty.
 
 The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions.
-If none survives, every group is pinned, and one of which no host has data is forgotten.
-Every group is also pinned if the upgrade is not finalized.`,
+If none survives, every group is pinned, and one of which no host has data is forgotten.`,
 		Example: "  termraft catalog rebuild --lost 3,4,5 --confirm",
 		PreRun:  func(*cobra.Command, []string) { parameters.Set("lost", joinValues(lostHosts, ",")) },
 	})

@@ -34,7 +34,7 @@ var manualScenarios = map[string][]string{
 		"Decommission a host",
 	},
 	"groups": {
-		"Upgrade from a release without a catalog", "Create and destroy groups",
+		"Upgrade from an older release", "Create and destroy groups",
 		"$ termraft groups create 31 --voters 3; termraft status --wait ready",
 		"$ ssh gamma systemctl kill termraft; ssh gamma rm -r /var/lib/termraft; ssh gamma systemctl start termraft",
 		"$ termraft status --wait ready --timeout 5s && false || test $? = 3", "Lost group",

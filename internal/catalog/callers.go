@@ -137,9 +137,9 @@ func (r *inboundRequest) isPending() bool {
 	return r.response == nil && (r.served == nil || !r.served.call.IsDone())
 }
 
-// canForward reports whether the next host understands forwarded requests, and accepts this one.
+// canForward reports whether this host has had an answer from a catalog or a restore, and its peers accept it.
 func (a *Agent) canForward() bool {
-	return a.registry.IsUpgradeFinalized() && !a.isDeclaredLost && !a.isDecommissioned
+	return a.registry.GetMinProtocolVersion() != 0 && !a.isDeclaredLost && !a.isDecommissioned
 }
 
 // isForwarder reports whether this host keeps requests to pass them on. A new host learns from its own first answer

@@ -58,7 +58,7 @@ func (a *Agent) fetchCatalogDelta(peer wire.HostID) {
 		return // its next answer or poll brings the catalog delta
 	}
 	request := surveyRequest{}
-	if a.hasAllCatalogDeltas() && a.registry.IsUpgradeFinalized() {
+	if a.hasAllCatalogDeltas() {
 		request.DeltaSince = new(a.stored.Epoch)
 	} else {
 		a.client.isSyncDue = true

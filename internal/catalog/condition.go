@@ -108,7 +108,7 @@ func (a *Agent) countUnstableRuns() (isCrashing bool) {
 // buildConditionReport returns nil unless the catalog's record of the condition is outdated.
 func (a *Agent) buildConditionReport() *conditionReport {
 	c, own := &a.condition, a.client.hosts[a.self]
-	if c.current == nil || !a.registry.IsUpgradeFinalized() || own.IsDecommissioned {
+	if c.current == nil || own.IsDecommissioned {
 		return nil
 	}
 	isDue := own.Condition != nil && c.current.Outdates(own.Condition) || own.Condition == nil && a.hasStartedGroups()

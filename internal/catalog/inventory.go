@@ -176,9 +176,6 @@ func (a *Agent) isCatalogReplicaWorking() bool {
 // storeInventoryAnswer keeps the part of answer that an inventory needs, which the answers to other surveys do not replace.
 func (a *Agent) storeInventoryAnswer(c *contact, answer *surveyAnswer) {
 	received := answer.Inventory
-	if answer.Rules < protocol5Rules { // an older release answers only that it runs
-		received = &inventoryAnswer{IsEmpty: c.incarnation == 0}
-	}
 	if received == nil || answer.ID <= c.inventoryID || answer.ID > a.surveys.lastID {
 		return
 	}

@@ -70,7 +70,7 @@ func (a *Agent) FinalizeUpgrade() *Call {
 		var silent []wire.HostID
 		for _, record := range received.Hosts {
 			switch c := a.getContact(record.ID); {
-			case !record.isIncluded() || version < protocol5Rules: // every release with a catalog speaks an earlier version
+			case !record.isIncluded():
 			case !versions.isAnsweredBy(c):
 				silent = append(silent, record.ID)
 			case max(c.answer.Rules, c.answer.MaxProtocolVersion) < version:

@@ -154,11 +154,9 @@ func (a *Agent) fillRebuiltCatalog() {
 		f.imports = a.stored.SavedCatalog.listImports(f.request.LostHosts)
 	}
 	c := command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, versioning: a.getVersioning()}
-	if stamp, _ := s.state.getProgress(); len(f.imports) > 0 && !a.registry.IsUpgradeFinalized() {
-		c.CatalogLineage = s.summary.Latest.Lineage
-		c.Reports = f.imports[0].listCreatedGroups()
-		f.imports = f.imports[1:]
-	} else if stamp.Lineage == 0 && len(f.imports) > 0 {
+	// An import has no lineage, so selectRules takes it for the first command of a new cluster, which finalizes its Rules.
+	c.Rules = min(c.Rules, c.FinalizedVersion)
+	if stamp, _ := s.state.getProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
 		c.Import = f.imports[0]
 		f.imports = f.imports[1:]
 	} else if c.CatalogLineage = s.summary.Latest.Lineage; stamp.Lineage != 0 {
@@ -192,28 +190,6 @@ type recordImport struct {
 	Groups      []*GroupRecord `json:"groups,omitempty"`
 	Hosts       []HostRecord   `json:"hosts,omitempty"`
 	PastMembers []wire.HostID  `json:"past_members,omitempty"`
-}
-
-// listCreatedGroups replaces the import in a catalog that older hosts may join, which could not apply one. Reports of
-// tombstones tell every release that the groups have existed, so that none is created again, empty. Reports of the
-// destroyed lineages keep those from returning.
-func (r *recordImport) listCreatedGroups() (reports []report) {
-	for _, record := range r.Groups {
-		for _, lineage := range record.DestroyedLineages {
-			if record.State == GroupCreated && wire.IsLaterLineage(record.Lineage, lineage) {
-				continue // the live group would be rejected as a recovery of that one
-			}
-			reports = append(reports, report{Group: record.ID, Members: Members{Lineage: lineage, Term: record.Term}, IsDestroyed: true})
-		}
-		switch {
-		case record.State != GroupCreated:
-		case len(record.DestroyedLineages) > 0: // a tombstone does not replace the record of a destruction
-			reports = append(reports, report{Group: record.ID, Members: record.Members})
-		default:
-			reports = append(reports, report{Group: record.ID})
-		}
-	}
-	return reports
 }
 
 // maxImportRecords bounds a command to about 100 KiB.

@@ -244,7 +244,6 @@ func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
 	return loop.StoreRegistry{
 		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
-		IsUpgradeFinalized:   r.content.MinProtocolVersion >= protocol5Rules,
 		IsProtocol6Finalized: r.content.MinProtocolVersion >= protocol6Rules,
 	}, true
 }

@@ -32,8 +32,8 @@ func (b branch) reopen() branch {
 	return branch{Depth: b.Depth - 1, IsPending: true}
 }
 
-// hasBranch reports whether the sender's own data is evidence of its branch. Protocol version 4 has none.
-func (g *handshakeInfo) hasBranch() bool { return g.IsCopy && !g.IsNew && g.Process != 0 }
+// hasBranch reports whether the sender's own data is evidence of its branch.
+func (g *handshakeInfo) hasBranch() bool { return g.IsCopy && !g.IsNew }
 
 // checkBranch fails if one of this host and host, which has sent g, has had a leader in a copy of the other's cluster.
 func (c *registryContent) checkBranch(self, host wire.HostID, g *handshakeInfo) error {
@@ -54,7 +54,7 @@ func (c *registryContent) joinBranch(g *handshakeInfo, wasCopy bool) (hasChanged
 		c.Branch = branch{}
 	case !wasCopy, (g.hasBranch() || c.IsNew) && g.Branch.Depth > previous.Depth, g.hasBranch() && previous.hasLeft(g.Branch):
 		c.Branch = g.Branch
-		c.Branch.IsPending = g.Branch.IsPending || g.Branch.Depth == 0 // a peer with protocol version 4 sends none
+		c.Branch.IsPending = g.Branch.IsPending || g.Branch.Depth == 0 // an empty peer may have none
 		c.HasMoved = c.HasMoved && c.Branch.IsPending
 	}
 	return c.Branch != previous

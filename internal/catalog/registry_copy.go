@@ -14,7 +14,7 @@ import (
 // compareAddresses finds out at the start whether the directory has moved, and whether its Peers have.
 func (r *Registry) compareAddresses() {
 	c, config := &r.content, &r.config
-	// A release with protocol version 4 stores no Address.
+	// The registry of an early release has no Address.
 	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
 	r.hasNewAddress = previous != "" && previous != config.Address
 	// Another name for the same listener keeps its replica ids once a peer has confirmed that. Until then it is a copy,
@@ -150,12 +150,4 @@ func (c *registryContent) getUncopiedPeer(host wire.HostID) peerRecord {
 		}
 	}
 	return peer
-}
-
-// isRolledBackCopy reports whether g is from a release with protocol version 4, which cannot say that it is a copy, at
-// an address that this copy has learned since it became one.
-func (r *Registry) isRolledBackCopy(host wire.HostID, g *handshakeInfo) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return g.Process == 0 && r.content.IsCopy && g.Address != "" && g.Address == r.content.Peers[host].Announced
 }

@@ -7,31 +7,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestMovedClusterAdmitsOnlyItsOwnHostOnProtocolVersion4(t *testing.T) {
-	stored := registryContent{Address: "old1", Peers: map[wire.HostID]peerRecord{2: {Announced: "old2"}}}
-	state := wire.HostState{Incarnation: 7, Registry: encodeJSON(&stored)}
-	registry, err := NewRegistry(RegistryConfig{
-		Host: 1, Address: "new1", Peers: map[wire.HostID]string{2: "new2"}, OnChange: func() {},
-	}, &state)
-	if err != nil {
-		t.Fatal(err)
-	}
-	checkHandshakeInfo := func(g handshakeInfo) error {
-		g.Incarnation = state.Incarnation
-		return registry.CheckHandshakeInfo(2, encodeJSON(&g))
-	}
-	if err = checkHandshakeInfo(handshakeInfo{Address: "new2", Process: 1, IsCopy: true}); err != nil {
-		t.Fatal(err)
-	}
-	registry.markCopyAsClone()
-	if err = checkHandshakeInfo(handshakeInfo{Address: "new2"}); err != nil {
-		t.Errorf("the moved host is refused after the rollback of its upgrade: %v", err)
-	}
-	if checkHandshakeInfo(handshakeInfo{Address: "old2"}) == nil {
-		t.Error("the original is admitted")
-	}
-}
-
 // The container of a drill may have its original's host name, which then resolves to the drill's own IP address.
 func TestCopyWhosePreviousNameResolvesToItselfNeverJoinsItsOriginal(t *testing.T) {
 	stored := registryContent{Address: "old1", Peers: map[wire.HostID]peerRecord{2: {Announced: "old2"}, 3: {Announced: "old3"}}}

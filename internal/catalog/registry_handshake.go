@@ -13,13 +13,15 @@ type handshakeInfo struct {
 	Address     string            `json:"address,omitempty"`
 	IsNew       bool              `json:"new,omitempty"`
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
-	// Process is random for each run of the host. Protocol version 4 has none.
+	// Process is random for each run of the host.
 	Process uint64 `json:"process,omitempty"`
 	// DirectoryToken, IsCopy, IsClone and Branch are those of registryContent.
 	DirectoryToken uint64 `json:"token,omitempty"`
 	IsCopy         bool   `json:"copy,omitempty"`
 	IsClone        bool   `json:"clone,omitempty"`
 	Branch         branch `json:"branch,omitzero"`
+	// Rules is the sender's currentRules. A release with protocol version 5 sends none.
+	Rules uint64 `json:"rules,omitempty"`
 	// HistoryID is the ID of registryContent.History.
 	HistoryID uint64 `json:"history,omitempty"`
 	// ConflictingProcess marks a handshake that only asks which process runs at an address, because this one has the same id.
@@ -44,7 +46,7 @@ func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 	defer r.mutex.Unlock()
 	return &handshakeInfo{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
-		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone,
+		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: currentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
 		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
 	}
@@ -71,7 +73,6 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if err := r.checkAdmission(host, &g); err != nil {
 		return err
 	}
-	g.IsCopy = g.IsCopy || r.isRolledBackCopy(host, &g)
 	if err := r.probePreviousAddress(host, &g); err != nil {
 		return err
 	}

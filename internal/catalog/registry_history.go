@@ -25,8 +25,7 @@ func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
 	previous, err := decodeRegistry(&stored.State)
 	mayBeCopy := r.hasNewAddress || previous.IsAdopted || r.content.Branch.IsPending && !previous.Branch.IsPending ||
 		stored.Loss == wire.LossCopied || stored.State.IsRestoreUnchecked
-	// A release with protocol version 4 halts at a label that has a history id.
-	if err != nil || !mayBeCopy || r.incarnation == 0 || previous.MinProtocolVersion < protocol5Rules {
+	if err != nil || !mayBeCopy || r.incarnation == 0 {
 		return false
 	}
 	next := history{

@@ -6,9 +6,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestMovedDirectoryDrawsAHistoryIDOnlyAfterTheFinalization(t *testing.T) {
+func TestMovedDirectoryDrawsAHistoryIDWithAnyMinimumVersion(t *testing.T) {
 	const process = 7
-	for minProtocolVersion, expectedID := range map[uint64]uint64{0: 0, currentRules: process} {
+	for minProtocolVersion, expectedID := range map[uint64]uint64{0: process, currentRules: process} {
 		stored := wire.StoredHost{State: wire.HostState{
 			Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old.invalid:1", MinProtocolVersion: minProtocolVersion}),
 		}}

@@ -146,8 +146,6 @@ func (a *Agent) isOneOfManyCallers() bool {
 		return false
 	case forwarderCount > 0 && forwarderCount <= 1+substituteCount:
 		return false // it replaces a host at the top of the tree, whose whole subtree would wait with it
-	case !a.stored.IsNew && !a.registry.IsUpgradeFinalized():
-		return false // the cluster has no tree yet, and worked without one
 	case a.stored.IsNew && slices.ContainsFunc(members, func(host wire.HostID) bool { return !t.configuredHosts.hasHost(host) }):
 		return true
 	}

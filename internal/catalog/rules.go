@@ -21,8 +21,8 @@ type versioning struct {
 	FinalizedVersion uint64 `json:"finalized,omitempty"`
 }
 
-// hasCurrentRules reports whether the rules that protocol version 5 has added or changed apply to the command.
-func (v versioning) hasCurrentRules() bool { return v.Rules >= protocol5Rules }
+// hasProtocol5Rules reports whether the rules that protocol version 5 has added or changed apply to the command.
+func (v versioning) hasProtocol5Rules() bool { return v.Rules >= protocol5Rules }
 
 // hasProtocol6Rules reports whether the rules that protocol version 6 has added or changed apply to the command.
 func (v versioning) hasProtocol6Rules() bool { return v.Rules >= protocol6Rules }
@@ -39,12 +39,9 @@ func decodeCommand(data []byte) (c command, err error) {
 	return c, err
 }
 
+// getVersioning finalizes at least protocol version 5, because this build speaks no earlier one.
 func (a *Agent) getVersioning() versioning {
-	v := versioning{Rules: currentRules}
-	if a.registry.IsUpgradeFinalized() {
-		v.FinalizedVersion = a.registry.GetMinProtocolVersion()
-	}
-	return v
+	return versioning{Rules: currentRules, FinalizedVersion: max(protocol5Rules, a.registry.GetMinProtocolVersion())}
 }
 
 // selectRules lowers c.Rules to what every host speaks. A new cluster has no earlier release to roll back to, so its
@@ -60,6 +57,3 @@ func (s *State) selectRules(c *command) {
 	}
 	c.Rules = min(c.Rules, s.MinProtocolVersion)
 }
-
-// IsUpgradeFinalized reports whether this host knows that the cluster refuses releases with older rules.
-func (r *Registry) IsUpgradeFinalized() bool { return r.GetMinProtocolVersion() >= protocol5Rules }

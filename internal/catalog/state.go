@@ -90,10 +90,10 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	if c.Registration != nil {
 		s.applyRegistration(c.Host, c.Registration)
 	}
-	if c.Registration != nil && c.hasCurrentRules() {
+	if c.Registration != nil && c.hasProtocol5Rules() {
 		s.awaitCondition(c.Host)
 	}
-	if c.Condition != nil && c.hasCurrentRules() {
+	if c.Condition != nil && c.hasProtocol5Rules() {
 		s.applyCondition(c.Host, c.Condition)
 	}
 	for i := range c.Actions {

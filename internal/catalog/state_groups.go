@@ -138,7 +138,7 @@ func (s *State) requestGroup(a *action) {
 
 func (s *State) destroyGroup(previous GroupRecord) {
 	record := previous.beginGeneration(GroupDestroyed)
-	if previous.State == GroupCreated && s.rules.hasCurrentRules() {
+	if previous.State == GroupCreated && s.rules.hasProtocol5Rules() {
 		record.FormerVoterCount = previous.VoterCount
 	}
 	if previous.Lineage != 0 {
@@ -179,14 +179,14 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 		record.VoterCount = reported.VoterCount
 	}
 	previous := record.Members
-	if record.Move != nil && record.Move.Add != 0 && s.rules.hasCurrentRules() {
+	if record.Move != nil && record.Move.Add != 0 && s.rules.hasProtocol5Rules() {
 		// The destination may have started a replica, although no reported membership has listed it.
 		previous.Others = append(slices.Clip(previous.Others), record.Move.Add)
 	}
 	record.State = GroupCreated
 	record.Members = reported.Members
 	record.followMembership(&previous)
-	if s.rules.hasCurrentRules() {
+	if s.rules.hasProtocol5Rules() {
 		record.recordFormerOthers(&previous)
 	}
 	record.Replicas = nil

@@ -5,7 +5,7 @@ package catalog
 
 // allowsAction reports whether a may take effect in the current state.
 func (s *State) allowsAction(a *action) bool {
-	if !s.rules.hasCurrentRules() {
+	if !s.rules.hasProtocol5Rules() {
 		return true
 	}
 	switch a.Kind {
@@ -23,5 +23,5 @@ func (s *State) allowsAction(a *action) bool {
 func (s *State) allowsEnrollment(enrollment *Enrollment) bool {
 	host := s.Hosts[enrollment.Host]
 	isExcluded := host.IsDecommissioned || host.LostAt.IsNewerThan(enrollment.JoinedAt)
-	return !host.JoinedAt.IsNewerThan(enrollment.JoinedAt) && (!isExcluded || !s.rules.hasCurrentRules())
+	return !host.JoinedAt.IsNewerThan(enrollment.JoinedAt) && (!isExcluded || !s.rules.hasProtocol5Rules())
 }

@@ -14,8 +14,8 @@ type groupHashes struct {
 	version uint64
 }
 
-// HashState implements apply.Hasher. It returns zero, which compares nothing, until the upgrade is finalized: a replica
-// of the previous release drops the fields that it does not know.
+// HashState implements apply.Hasher. It returns zero, which compares nothing, for the entries from before protocol
+// version 5, as the release that wrote them did.
 //
 // The apply worker calls it, and nothing else changes the state, so it needs no lock.
 func (s *State) HashState() uint64 {

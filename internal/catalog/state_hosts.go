@@ -149,7 +149,7 @@ func (s *State) declareHostLost(id wire.HostID) {
 	record.LostAt = wire.CatalogStamp{Lineage: s.Lineage, Epoch: s.Version}
 	s.putHost(id, record)
 	s.beginRound()
-	if s.rules.hasCurrentRules() {
+	if s.rules.hasProtocol5Rules() {
 		s.dropEnrollments(id)
 	}
 }

@@ -23,8 +23,7 @@ type query struct {
 	// Hosts asks for these records, changed or not.
 	Hosts    []wire.HostID `json:"hosts,omitempty"`
 	AllHosts bool          `json:"all_hosts,omitempty"`
-	// AllGroupsSince and AllHostsSince leave out the records that have not changed after those versions. A member of
-	// protocol version 4 ignores them.
+	// AllGroupsSince and AllHostsSince leave out the records that have not changed after those versions.
 	AllGroupsSince uint64 `json:"all_groups_since,omitempty"`
 	AllHostsSince  uint64 `json:"all_hosts_since,omitempty"`
 	// CountsDestinations asks for the number of hosts on which the planner may create a group.

@@ -41,7 +41,7 @@ type surveyRequest struct {
 
 type surveyAnswer struct {
 	ID uint64 `json:"id"`
-	// Rules is absent from the answer of a release that ignores an inventory.
+	// Rules is the sender's currentRules.
 	Rules     uint64           `json:"rules,omitempty"`
 	Inventory *inventoryAnswer `json:"census,omitempty"`
 	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.

@@ -105,10 +105,9 @@ func (a *Agent) updateLatestHosts() {
 
 func (a *Agent) hasAddress(host wire.HostID) bool { return len(a.registry.GetAddresses(host)) > 0 }
 
-// listOwnForwarders returns the forwarders that this host can use. Hosts of protocol version 4 forward nothing. A new
-// host does not know yet whether its cluster has any; if so they refuse it, and it moves on to the members.
+// listOwnForwarders returns the forwarders that this host can use.
 func (a *Agent) listOwnForwarders() []wire.HostID {
-	if !a.stored.IsNew && !a.registry.IsUpgradeFinalized() || slices.Contains(a.stored.Catalog.Voters, a.self) {
+	if slices.Contains(a.stored.Catalog.Voters, a.self) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(a.getTree().ownForwarders), func(host wire.HostID) bool {
@@ -150,7 +149,7 @@ func (a *Agent) sendNotices(hosts []wire.HostID) {
 
 // findRelay returns the first forwarder of host that is not known to have failed, or zero if this host is to send.
 func (a *Agent) findRelay(host wire.HostID) wire.HostID {
-	if host == a.self || a.server.state == nil || !a.registry.IsUpgradeFinalized() {
+	if host == a.self || a.server.state == nil {
 		return 0
 	}
 	for _, relay := range a.getTree().listForwarders(host) {

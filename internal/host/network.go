@@ -24,7 +24,7 @@ func (h *Host) newTransportConfig() transport.Config {
 	config := &h.config
 	return transport.Config{
 		ClusterID: config.ClusterID, HostID: config.HostID, GetAddresses: h.Registry.GetAddresses,
-		GetHandshakeInfo: h.Registry.GetHandshakeInfo, CheckHandshakeInfo: h.Registry.CheckHandshakeInfo,
+		GetHandshakeInfo: h.Registry.GetHandshakeInfo, CheckHandshakeInfo: h.checkHandshakeInfo,
 		PeerUnreachable: h.Agent.ReportUnreachable, GetVersions: h.GetProtocolVersions,
 		Dial: config.Dial, Codecs: transport.GetCodecs(config.Listener),
 		Listener: config.Listener, TLS: config.TLS, InsecurePlaintext: config.InsecurePlaintext,

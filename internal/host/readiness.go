@@ -107,12 +107,9 @@ func (r *Replica) hasFinalRole(view *task.View) bool {
 	return view.IsVoter || slices.Contains(view.Membership.NonVoters, r.host.config.HostID)
 }
 
-// isStateConfirmed reports whether the replica's hash needs no further verdict. A host of the previous protocol version
-// does not say that it computes no hash, so until the upgrade is finalized a long silence counts as that answer.
+// isStateConfirmed reports whether the replica's hash needs no further verdict.
 func (r *Replica) isStateConfirmed() bool {
-	confirmation := divergence.Confirmation(r.Handle.HashConfirmation.Load())
-	return !r.Handle.HasHash || confirmation == divergence.ConfirmationComplete ||
-		confirmation == divergence.ConfirmationUnanswered && !r.host.Registry.IsUpgradeFinalized()
+	return !r.Handle.HasHash || divergence.Confirmation(r.Handle.HashConfirmation.Load()) == divergence.ConfirmationComplete
 }
 
 // readinessBarriers holds the latest read barrier of each replica. One that has succeeded is not repeated.

@@ -51,8 +51,6 @@ type StoreRegistry struct {
 	Data        []byte
 	Revision    uint64
 	Stamp       wire.CatalogStamp
-	// IsUpgradeFinalized is that of raft.Environment.
-	IsUpgradeFinalized bool
 	// IsProtocol6Finalized says that the minimum protocol version in Data is at least 6.
 	IsProtocol6Finalized bool
 }
@@ -66,7 +64,6 @@ func (event StoreRegistry) handle(l *Loop) {
 	if event.IsProtocol6Finalized {
 		l.peers.FinalizeProtocol6()
 	}
-	l.environment.IsUpgradeFinalized = event.IsUpgradeFinalized
 }
 
 // SetClusterError sets or clears the reason why no replica of this host can find a leader.

@@ -21,7 +21,7 @@ func (l *Loop) handleFrame(frame *Frame) {
 	}
 	if err == nil {
 		l.handleFrameInfo(p, frame, &info)
-		if !l.peers.MayHideRollback(&info) && !l.peers.MayPromoteWithoutQuorum(&info) {
+		if !l.peers.MayHideRollback(&info) {
 			if frame.IsOwned {
 				l.environment.OwnedFrameBytes = len(frame.Data)
 			}

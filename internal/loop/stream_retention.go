@@ -75,7 +75,7 @@ func (l *Loop) trackReaders(r *replica) {
 		return
 	}
 	l.recordReader(r)
-	if e.IsUpgradeFinalized && (s.announcedAt == 0 || e.Now-s.announcedAt >= e.ElectionTimeout) {
+	if s.announcedAt == 0 || e.Now-s.announcedAt >= e.ElectionTimeout {
 		s.announcedAt = e.Now
 		sendToMembers(r, wire.RetentionNotice{Index: wire.ReaderNoticeIndex})
 	}

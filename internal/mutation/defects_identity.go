@@ -45,7 +45,6 @@ var wholeHostDefects = []defect{
 	{"refused copy keeps trying", "catalog/registry_clone.go", "if r.hasNewAddress && ", "if false && "},
 	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
 	{"another cluster's host keeps a moved one out", "catalog/registry_reachability.go", " && r.checkAdmission(host, &answer) == nil", ""},
-	{"rebuild before a finalization forgets groups", "catalog/rebuild_bootstrap.go", "c.Reports = f.imports[0].listCreatedGroups()", ""},
 	{"repeated restore is another directory", "storage/restore.go", "deriveFirstBoot(r.options.ClusterID, r.options.HostID)}", "{ID: wire.BootID(r.options.Random.Uint64())}}"},
 	{"moved directory starts with its ids", "loop/identity.go", "if l.config.JoinsFromNewAddress && ", "if false && "},
 	{"moved directory meets an original with its ids", "catalog/registry_handshake.go", "r.joinUnmovedHost(&g)", ""},

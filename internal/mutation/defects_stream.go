@@ -74,7 +74,6 @@ var streamDefects = []defect{
 	{"origin counts an excluded record", "raft/early_commit.go", "report.Includes(i)", "true"},
 	{"origin counts a follower twice", "raft/early_commit.go", " || slices.Contains(b.early.reporters, from)", " || slices.Contains(b.early.reporters, nil)"},
 	{"origin waits for the leader", "raft/early_commit.go", "b.awaitedBy == 0 ||", "true ||"},
-	{"origins are announced to an earlier release", "raft/early_commit.go", "!e.IsUpgradeFinalized || ", ""},
 	{"redundancy check misses an origin's commit", "raft/redundancy.go", "max(r.commit, l.reads.exposed)", "r.commit"},
 	{"read misses an origin's commit", "raft/read.go", "read.exposed > r.commit", "false"},
 

@@ -7,7 +7,6 @@ var transportDefects = []defect{
 	{"both hosts keep their own connection", "transport/lane.go", "(mustGiveWay || ", "(mustGiveWay && false || "},
 	{"both hosts give way", "transport/lane.go", "(mustGiveWay || ", "(mustGiveWay || true || "},
 	{"acceptor dials back", "transport/lane.go", "l.attachSender(l.receiver)", ""},
-	{"acceptor sends to a version 4 dialer", "transport/lane.go", "!c.isVersion4() && ", ""},
 	{"acknowledged end is ignored", "transport/signal.go", "c.isEndAcknowledged.Store(true)\n\t\tsignal(c.wake)", "_ = c"},
 	{"connection closes before its end is acknowledged", "transport/signal.go", "c.hasReadEnd.Store(true)", "c.hasReadEnd.Store(true)\nc.isEndAcknowledged.Store(true)"},
 	{"closing host looks idle", "transport/writer.go", " && !w.lane.peer.transport.isClosing() {", " {"},

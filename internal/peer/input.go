@@ -42,7 +42,6 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 		t.RequestFrame(p, lane)
 	}
 	e.FrameSequence, e.FrameLane = info.Sequence, lane
-	link.IsVersion4 = info.IsVersion4
 	link.RecordProtocolVersion(info)
 	p.incarnation = info.Incarnation
 	p.directory = info.Directory

@@ -45,8 +45,6 @@ type identity struct {
 	dirtyPeers           []*Peer
 	isPeerWriteDue       bool
 	swapPartner          wire.HostID
-	// version4ResumeAt is when the host takes messages of protocol version 4 again, after it has taken adoptable ids.
-	version4ResumeAt time.Duration
 }
 
 // NewTable returns the table of a host that has recovered stored, and begins the check for a rollback. environment must
@@ -119,13 +117,6 @@ func (t *Table) ForkDirectory(isAdoptionPending bool) {
 	own.state.ForkedDirectories.Add(own.directory)
 	own.hasNewIDs = false // an adoption would bring the old ones back
 	own.isDirty = true
-	own.version4ResumeAt = t.environment.Now + version4Delay.ToDuration(t.environment.ElectionTimeout)
-}
-
-// MayPromoteWithoutQuorum reports whether the messages of a frame with info must be dropped for now. A leader with protocol
-// version 4 promotes a majority of new replica ids in one entry, which needs their old ids too, so no adoption would help.
-func (t *Table) MayPromoteWithoutQuorum(info *wire.FrameInfo) bool {
-	return info.IsVersion4 && t.environment.Now < t.identity.version4ResumeAt
 }
 
 // ExtendVerification gives the peers delay longer to answer.

@@ -7,6 +7,4 @@ const (
 	contactTimeout = timing.ET / 2
 	// runningPeerTimeout is the silence after which a peer no longer counts as running. It spans many heartbeats.
 	runningPeerTimeout = 3 * timing.ET
-	// version4Delay outlasts the time in which a leader that has lost its quorum resigns.
-	version4Delay = 2 * timing.ET
 )

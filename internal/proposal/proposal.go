@@ -243,7 +243,7 @@ func (t *Tracker) selectForwardLane(isLarge bool) (lane wire.Lane, isReady bool)
 	attempts := p.attempts.GetItems()
 	hasInflight := len(attempts) > 0 && attempts[len(attempts)-1].term == t.raft.GetTerm()
 	hasLarge := isLarge || hasInflight && attempts[0].sequence <= p.lastLargeSequence
-	lane, isReady = raft.SelectLane(p.forwardLane, hasInflight, hasLarge && !t.raft.GetLeaderLink().IsVersion4)
+	lane, isReady = raft.SelectLane(p.forwardLane, hasInflight, hasLarge)
 	if !isReady && t.mayHaveLostAttempts() {
 		return p.forwardLane, true
 	}

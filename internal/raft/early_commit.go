@@ -30,7 +30,7 @@ type earlyCommit struct {
 // announceOrigins tells the recipients of b, which has just been sent, which of them may commit it.
 func (e *Environment) announceOrigins(b *sentBatch) {
 	// The leader's own copy does not count, so the recipients must be enough for a majority.
-	if !e.IsUpgradeFinalized || e.DisableEarlyCommit || b.awaitedBy == 0 || b.quorumCount >= len(b.links) {
+	if e.DisableEarlyCommit || b.awaitedBy == 0 || b.quorumCount >= len(b.links) {
 		return
 	}
 	m := wire.BatchOrigins{Number: b.number, Quorum: uint8(b.quorumCount + 1), Hosts: e.sender.origins[:0]}

@@ -40,8 +40,6 @@ type Environment struct {
 	// HasPacketBacklog is the result of hold.HasBacklog at the last tick.
 	HasPacketBacklog bool
 
-	// IsUpgradeFinalized says that every peer speaks protocol version 5.
-	IsUpgradeFinalized bool
 	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized, once that is durable.
 	IsProtocol6Finalized bool
 
@@ -157,8 +155,6 @@ type Link struct {
 
 	// Down is set while the peer refuses connections, and Suspected while its data lane does not answer.
 	Down, Suspected bool
-	// IsVersion4 says that the peer runs the previous release, which expects every Forward on the data lane.
-	IsVersion4 bool
 	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
 	IsAwaited bool
 	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun

@@ -86,7 +86,7 @@ type scriptHost struct {
 func (h *scriptHost) restart(now time.Duration, limits Limits, random *rand.Rand) {
 	h.environment = &Environment{
 		Host: h.id, ElectionTimeout: time.Second, Limits: limits, Random: random, TicksPerRound: 1, Now: now,
-		GroupCount: 1,
+		GroupCount: 1, DisableEarlyCommit: true,
 	}
 	if h.usesBatches {
 		h.environment.Boot = wire.BootID(1 + h.id) // no entry is the host's own

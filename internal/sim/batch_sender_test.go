@@ -194,10 +194,10 @@ func TestBatchesExpireWithoutTheirReports(t *testing.T) {
 
 func TestCommitReportIsPostponedOnlyWithoutCall(t *testing.T) {
 	variants := map[string]bool{"origin commits": true, "leader commits": false}
-	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, isFinalized bool) {
-		leader := s.getHost(1).process
-		leader.registry.IsUpgradeFinalized = isFinalized
-		leader.PostEvent(leader.registry)
+	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, originCommits bool) {
+		if !originCommits {
+			defer s.holdFrames(func(m message) bool { return m.sender == 2 && m.receiver == 3 }).stop()
+		}
 		proposal := s.getReplica(3).propose(0)
 		s.waitUntil(commitDelay/3, "the forwarded proposal", proposal.isCommitted)
 		s.require(s.getApplied(2) < s.getLastIndex(1), "the report to host 2 was not postponed")

@@ -103,16 +103,3 @@ func TestOriginWithASlowDiskGetsItsResultFromTheOthers(t *testing.T) {
 		s.waitUntil(commitDelay/2, "the result", c.request.IsDone)
 	})
 }
-
-func TestOriginWaitsForItsLeaderUntilTheUpgradeIsFinalized(t *testing.T) {
-	runBatchScript(t, getBatchSettings(5), func(s *script) {
-		leader := s.getHost(1).process
-		leader.registry.IsUpgradeFinalized = false
-		leader.PostEvent(leader.registry)
-		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
-		c := s.getReplica(2).propose(0)
-		s.requireNoResult(c)
-		s.releaseFrames(held)
-		s.waitForSuccess(c)
-	})
-}

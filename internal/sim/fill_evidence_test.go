@@ -50,7 +50,7 @@ func TestCatalogOfAnEmptyBootstrapHostIsFinalizedAfterARestore(t *testing.T) {
 		s.waitUntil(5*electionTimeout, "the registration of host 1", func() bool {
 			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[1].State == catalog.HostActive
 		})
-		s.waitUntil(2*electionTimeout, "the finalization on host 3", s.getHost(3).process.runner.registry.IsUpgradeFinalized)
+		s.waitUntil(2*electionTimeout, "the finalization on host 3", s.getHost(3).process.runner.registry.IsProtocol6Finalized)
 		replication.stop()
 	})
 }

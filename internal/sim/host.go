@@ -56,8 +56,6 @@ type process struct {
 	// incarnation and storedLogs, by GroupID, are those after the last step.
 	incarnation uint64
 	storedLogs  []storedLog
-	// registry is the agent's latest.
-	registry loop.StoreRegistry
 
 	// input collects the next step's input, and stepInput is that of the current step.
 	input, stepInput loop.Input
@@ -261,9 +259,6 @@ func (p *process) PostCompletion(completion task.Completion) {
 
 // PostEvent passes event to the next step.
 func (p *process) PostEvent(event loop.Event) {
-	if registry, isRegistry := event.(loop.StoreRegistry); isRegistry {
-		p.registry = registry
-	}
 	p.input.Events = append(p.input.Events, event)
 	p.wake()
 }

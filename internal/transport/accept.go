@@ -102,9 +102,6 @@ func (t *Transport) serveInbound(conn *socket, sequence uint64, slots *handshake
 	l.requestKeepalives()
 	l.addConnection(c)
 	t.mutex.Unlock()
-	if c.isVersion4() { // which may send nothing for long
-		t.Redial(request.from)
-	}
 	c.serveConnection()
 }
 

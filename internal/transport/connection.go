@@ -13,6 +13,9 @@ import (
 // silenceTimeoutResetTime is how long a connection must be free of long silences to lose a raised silenceTimeout.
 const silenceTimeoutResetTime = 30 * time.Second
 
+// abandonedTimeout is far longer than the time for which a dialer keeps an unused connection.
+const abandonedTimeout = 4 * time.Minute
+
 // The causes with which this host closes a connection.
 var (
 	errEnded          = errors.New("both sides have ended the connection")
@@ -109,7 +112,7 @@ func (c *connection) serveConnection() {
 	})
 	t.goroutines.Go(c.writeFrames)
 	err := c.readFrames()
-	if c.isVersion4End(err) || c.hasReadEnd.Load() && c.isEndAcknowledged.Load() {
+	if c.hasReadEnd.Load() && c.isEndAcknowledged.Load() {
 		err = errEnded
 	}
 	c.cancel(err)
@@ -159,8 +162,8 @@ func (c *connection) handleTick(interval time.Duration) {
 
 // getAbandonedTimeout returns the time after which an idle connection that only the peer would end is closed.
 func (c *connection) getAbandonedTimeout() time.Duration {
-	if c.isStarted || c.isVersion4() {
-		return version4AbandonedTimeout
+	if c.isStarted {
+		return abandonedTimeout
 	}
 	return c.lane.peer.transport.config.getHandshakeTimeout()
 }

@@ -103,10 +103,10 @@ func TestSimultaneousDialsLeaveOneConnectionAndLoseNoFrame(t *testing.T) {
 }
 
 func TestReleaseLosesNoFrameOfEitherHost(t *testing.T) {
-	for _, maxVersion := range []uint64{4, 5} {
+	for _, maxVersion := range []uint64{5, 6} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			first := startHost(t, network, 1, withWriteDelay(3*time.Millisecond))
-			second := startHost(t, network, 2, withWriteDelay(3*time.Millisecond), withVersions(4, maxVersion))
+			second := startHost(t, network, 2, withWriteDelay(3*time.Millisecond), withVersions(5, maxVersion))
 			numbers := exchangeNumbers(first, second, 3000, func() {
 				if rand.N(10) == 0 {
 					first.Release(2)
@@ -146,11 +146,11 @@ func TestNoFramePassesAnEndingConnectionThatIsStillDelivering(t *testing.T) {
 }
 
 func TestFramesOfBothHostsStayOrderedWhileRoutesChange(t *testing.T) {
-	for _, maxVersion := range []uint64{4, 5} {
+	for _, maxVersion := range []uint64{5, 6} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			options := []func(*Config){withWriteDelay(time.Millisecond), func(c *Config) { c.EnableRelays = true }}
 			first, relay := startHost(t, network, 1, options...), startHost(t, network, 3, options...)
-			second := startHost(t, network, 2, append(options, withVersions(4, maxVersion))...)
+			second := startHost(t, network, 2, append(options, withVersions(5, maxVersion))...)
 			shareGroup(first, second, relay)
 			faults := []func(){
 				func() { network.Cut(formatAddress(1), formatAddress(2)) },
@@ -183,17 +183,18 @@ func TestFramesOfBothHostsStayOrderedWhileRoutesChange(t *testing.T) {
 	}
 }
 
-func TestVersion4PeerIsDialedBackAndKeepsItsConnections(t *testing.T) {
+func TestPeerWithVersion5ReceivesNoMessageOfAFrameThatRequiresVersion6(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		current, previous := startHost(t, network, 1), startHost(t, network, 2, withVersions(4, 4))
-		var endpointCount int
-		numbers := exchangeNumbers(current, previous, 5000, func() { endpointCount = network.CountEndpoints() })
-		current.expectFrames(t, numbers...)
-		previous.expectFrames(t, numbers...)
-		expectEqual(t, "endpoint count", endpointCount, 4)
-		time.Sleep(2 * testTimeout)
-		expectEqual(t, "endpoint count when idle", network.CountEndpoints(), 0)
-		expectEqual(t, "dial count", current.getDialCount()+previous.getDialCount(), 2)
+		source := startHost(t, network, 1)
+		previous, current := startHost(t, network, 2, withVersions(5, 5)), startHost(t, network, 3)
+		compatible := string(wire.FinishFrame([]byte("old"), &wire.FrameInfo{Boot: 1, SpeaksProtocol6: true}))
+		tagged := string(wire.FinishFrame([]byte("new"), &wire.FrameInfo{Boot: 1, RequiresProtocol6: true}))
+		for _, frame := range []string{tagged, compatible} {
+			source.sendText(2, frame)
+			source.sendText(3, frame)
+		}
+		current.expectFrames(t, tagged, compatible)
+		previous.expectFrames(t, string(wire.FinishFrame(nil, &wire.FrameInfo{Boot: 1, SpeaksProtocol6: true, Hello: true})), compatible)
 	})
 }
 

@@ -268,13 +268,13 @@ func TestFramesStayOrderedAndUniqueAcrossReconnects(t *testing.T) {
 }
 
 func TestLateFramesOfAnOlderConnectionAreDropped(t *testing.T) {
-	for _, version := range []uint64{4, 5} {
+	for _, hasRestarted := range []bool{false, true} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			target := startHost(t, network, 2)
-			older, newer := openRawConnection(t, network, version), openRawConnection(t, network, version)
-			abandoned := openRawConnection(t, network, version)
-			var olderStart, newerStart []byte
-			if version == 5 { // the generation decides, not the order of the dials
+			older, newer := openRawConnection(t, network, ProtocolVersion), openRawConnection(t, network, ProtocolVersion)
+			abandoned := openRawConnection(t, network, ProtocolVersion)
+			olderStart, newerStart := startSignal{boot: 1, generation: 2}.encode(), startSignal{boot: 2, generation: 1}.encode()
+			if !hasRestarted { // the generation decides, not the order of the dials
 				older, newer = newer, older
 				olderStart, newerStart = startSignal{boot: 1, generation: 1}.encode(), startSignal{boot: 1, generation: 2}.encode()
 			}
@@ -293,14 +293,15 @@ func TestLateFramesOfAnOlderConnectionAreDropped(t *testing.T) {
 func TestAbandonedInboundConnectionsAreClosed(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		target := startHost(t, network, 2)
-		established, ofVersion4 := openRawConnection(t, network, 5), openRawConnection(t, network, 4)
+		established, started := openRawConnection(t, network, 5), openRawConnection(t, network, 6)
+		requireValue(started.Write(startSignal{boot: 1, timeout: testTimeout, isRelayed: true}.encode()))
 		silent := dialRaw(t, network)
 		start := time.Now()
 		requireValue(io.ReadAll(silent))
 		expectEqual(t, "lifetime without a hello", time.Since(start), target.config.getHandshakeTimeout())
 		requireValue(io.ReadAll(established))
 		expectEqual(t, "lifetime without a start signal", time.Since(start), target.config.getHandshakeTimeout())
-		expectEqual(t, "bytes sent on an idle connection", len(requireValue(io.ReadAll(ofVersion4))), 0)
-		expectEqual(t, "lifetime in version 4", time.Since(start).Truncate(time.Minute), version4AbandonedTimeout)
+		requireValue(io.ReadAll(started))
+		expectEqual(t, "lifetime after a start signal", time.Since(start).Truncate(time.Minute), abandonedTimeout)
 	})
 }

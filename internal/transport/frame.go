@@ -94,8 +94,6 @@ func parseFrame(input []byte, maxFrameBytes int) (payload []byte, size int, err 
 	switch {
 	case binary.LittleEndian.Uint32(input[8:]) != wire.UpdateChecksum(0, input[:8]):
 		return nil, 0, fmt.Errorf("%w: header checksum mismatch", errBadFrame)
-	case lengthField == version4EndLength:
-		return nil, 0, io.EOF
 	case length > uint32(maxFrameBytes):
 		return nil, 0, fmt.Errorf("%w: length %d exceeds the limit of %d bytes", errBadFrame, length, maxFrameBytes)
 	case int(length) > len(input)-frameHeaderBytes:

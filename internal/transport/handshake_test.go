@@ -173,7 +173,8 @@ func TestDisjointVersionsAreRefusedWithBothRanges(t *testing.T) {
 
 func TestVersion3DialerCanDecodeRefusal(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		const cause = "the dialer has protocol version 3, but the acceptor has versions 4 to 6"
+		const cause = "the dialer has protocol version 3, but the acceptor has versions 5 to 6; " +
+			"to upgrade from the older release, stop all hosts first"
 		target := startHost(t, network, 2)
 		conn := dialRaw(t, network)
 		requireValue(conn.Write(appendFrame([]byte("TRFT"), []byte("\x03\x04test\x01\x02\x00"))))

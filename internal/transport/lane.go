@@ -16,7 +16,7 @@ const maxRedialsPerTimeout = 10
 // laneState holds the queue and the connections of one lane to one peer. Transport.mutex guards it, except for queue.
 //
 // A host sends on one connection at a time, the sender, and delivers from one, the receiver. They are the same unless
-// the connection is relayed or of version 4, or both hosts have just dialed at once.
+// the connection is relayed, or both hosts have just dialed at once.
 type laneState struct {
 	peer        *peer
 	index       wire.Lane
@@ -156,7 +156,7 @@ func (l *laneState) replaceSender() {
 // because to relay for others it must know the first hop.
 func (l *laneState) canAdoptReceiver() bool {
 	c := l.receiver
-	return c != nil && !c.isVersion4() && !l.latestStart.isRelayed && !c.isEnding.Load() && c.ctx.Err() == nil
+	return c != nil && !l.latestStart.isRelayed && !c.isEnding.Load() && c.ctx.Err() == nil
 }
 
 func (l *laneState) adoptReceiver() {

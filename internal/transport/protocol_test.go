@@ -159,7 +159,7 @@ func TestCheckAddress(t *testing.T) {
 // FuzzFrameReader checks that the accepted frames re-encode to a prefix of the input, however the input is split.
 func FuzzFrameReader(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, []byte("frame")), nil), uint16(0))
-	f.Add(appendFrameHeader(nil, version4EndLength, 0), uint16(9000))
+	f.Add(appendFrameHeader(nil, 1<<32-1, 0), uint16(9000))
 	f.Add(startSignal{}.encode(), uint16(1))
 	f.Add(appendFrameHeader(nil, 1<<20, 0), uint16(minReadBytes-frameHeaderBytes))
 	f.Fuzz(func(t *testing.T, tail []byte, firstFrameBytes uint16) {

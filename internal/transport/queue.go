@@ -52,7 +52,7 @@ func (q *frameQueue) addFrame(frame []byte, attachment Attachment, maxBytes int)
 	return true
 }
 
-// joinLargeFrames moves the large frames into the buffer, for a connection that has no fragments.
+// joinLargeFrames moves the large frames into the buffer, for a Codec.
 func (q *frameQueue) joinLargeFrames() {
 	for _, frame := range slices.Backward(q.largeFrames) {
 		q.data = slices.Insert(q.data, frame.offset, appendFrame(nil, slices.Concat(frame.parts...))...)

@@ -32,8 +32,6 @@ func (c *connection) readFrames() error {
 		case err != nil:
 		case c.ctx.Err() != nil:
 			return nil
-		case c.isVersion4():
-			err = c.handleVersion4Frame(frame, isSignal)
 		case isSignal:
 			err = c.handleSignal(frame)
 		case !c.isReceiving || c.assembly != nil:

@@ -33,7 +33,10 @@ func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 }
 
 func TestAttachmentsArriveInTheirFramesAndLargeFramesAreOwned(t *testing.T) {
-	for _, option := range []func(*Config){withVersions(5, 5), withVersions(4, 4), withPrefixCodec} {
+	for _, option := range []func(*Config){withVersions(5, 5), withVersions(6, 6), func(c *Config) {
+		withVersions(5, 5)(c)
+		withPrefixCodec(c)
+	}} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			var owned [][]byte
 			delay := withWriteDelay(time.Microsecond) // so that Close begins before the first fragment

@@ -10,7 +10,7 @@ const (
 	// ProtocolVersion is the newest version of the wire format that this code speaks.
 	ProtocolVersion = 6
 	// OldestProtocolVersion is that of the previous release, which takes part until the upgrade is finalized.
-	OldestProtocolVersion = 4
+	OldestProtocolVersion = 5
 )
 
 // VersionRange is an inclusive range of protocol versions.
@@ -43,8 +43,12 @@ func formatVersions(versions VersionRange) string {
 }
 
 func newVersionError(dialer, acceptor VersionRange) error {
-	return fmt.Errorf("the dialer has protocol %s, but the acceptor has %s",
-		formatVersions(dialer), formatVersions(acceptor))
+	var advice string
+	if min(dialer.Max, acceptor.Max) < OldestProtocolVersion {
+		advice = "; to upgrade from the older release, stop all hosts first"
+	}
+	return fmt.Errorf("the dialer has protocol %s, but the acceptor has %s%s",
+		formatVersions(dialer), formatVersions(acceptor), advice)
 }
 
 // negotiateVersion returns the highest version in both ranges.

@@ -62,10 +62,8 @@ func (w *writer) takeBatch() {
 	if w.version < ProtocolVersion && w.batch.requiresProtocol6 { // the peer was rolled back
 		encode = wire.DowngradeFrame
 	}
-	if encode != nil || w.isVersion4() {
-		w.batch.joinLargeFrames()
-	}
 	if encode != nil && w.batch.frameCount > 0 {
+		w.batch.joinLargeFrames()
 		w.lane.peer.encodeBatch(&w.batch, encode)
 	}
 	if hasLargeFrames := len(w.batch.largeFrames) > 0; w.isSendingFragments.Swap(hasLargeFrames) && !hasLargeFrames {
@@ -85,14 +83,10 @@ func (w *writer) writeBatch() (hasWritten bool, err error) {
 		output = &w.fragments
 		isFinished = w.batch.appendFragments(output, min(freeBytes, maxReadBytes))
 	}
-	isStarting := w.isSender && !w.hasWrittenStart && !w.isVersion4()
+	isStarting := w.isSender && !w.hasWrittenStart
 	isEnding := w.isLastBatch && isFinished && !w.hasWrittenEnd
 	needsConfirmation := isStarting || len(output.data) > 0 || isEnding
-	if w.isVersion4() {
-		output.data = w.appendVersion4Signals(output.data, isEnding)
-	} else {
-		output.data = w.appendSignals(output.data, needsConfirmation, isEnding)
-	}
+	output.data = w.appendSignals(output.data, needsConfirmation, isEnding)
 	data := output.data
 	if isStarting {
 		data = append(w.start.encode(), data...)

@@ -33,8 +33,6 @@ type FrameInfo struct {
 	Suspects bool
 	// DiskFull says that the sender has no disk space for commands, but can store other entries.
 	DiskFull bool
-	// IsVersion4 is not encoded. It says that the frame lacks the fields of later versions.
-	IsVersion4 bool
 	// SpeaksProtocol6 describes the sender. RequiresProtocol6, which implies it, says that the frame may have tagged
 	// fields or messages that protocol version 5 lacks.
 	SpeaksProtocol6, RequiresProtocol6 bool
@@ -100,11 +98,8 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	info.AppVersion, info.RoundSteps = d.ReadUvarint(), d.ReadUvarint()
 	info.Heartbeat, info.Hello, info.Suspects, info.DiskFull = d.ReadBool(), d.ReadBool(), d.ReadBool(), d.ReadBool()
 	info.Report, info.Timing = decodeHostReport(&d), decodeTiming(&d)
-	if info.IsVersion4 = d.Len() == 0; !info.IsVersion4 { // protocol version 4 neither writes nor reads these
-		info.Directory = decodeDirectoryID(&d)
-		info.EchoDirectory = decodeDirectoryID(&d)
-		info.RetiredDirectories = decodeRetiredDirectories(&d)
-	}
+	info.Directory, info.EchoDirectory = decodeDirectoryID(&d), decodeDirectoryID(&d)
+	info.RetiredDirectories = decodeRetiredDirectories(&d)
 	info.SpeaksProtocol6 = info.RequiresProtocol6 || d.Len() > 0
 	return info, frame[:start], d.Err()
 }

@@ -23,7 +23,6 @@ func generateFrame(random *rand.Rand) (frame []byte, info FrameInfo, messages []
 		}
 	}
 	info = generateValue[FrameInfo](random)
-	info.IsVersion4 = false
 	info.SpeaksProtocol6 = info.SpeaksProtocol6 || info.RequiresProtocol6
 	return FinishFrame(frame, &info), info, messages
 }

@@ -111,7 +111,7 @@ func (m BatchCommitted) AppendTo(buffer []byte) []byte { return m.appendTo(buffe
 // DecodeBatchCommitted reads the body of a KindBatchCommitted message.
 func DecodeBatchCommitted(d *Decoder) BatchCommitted { return BatchCommitted{decodeBatchReport(d)} }
 
-// BatchOrigins follows a Batch that has forwarded entries. Protocol version 4 lacks it.
+// BatchOrigins follows a Batch that has forwarded entries.
 type BatchOrigins struct {
 	Number uint64
 	// Quorum is the number of recipients whose acknowledgements commit a record.
@@ -142,7 +142,7 @@ func DecodeBatchOrigins(d *Decoder) BatchOrigins {
 	return m
 }
 
-// BatchStored is a copy of a BatchDurable for one of BatchOrigins.Hosts. Protocol version 4 lacks it.
+// BatchStored is a copy of a BatchDurable for one of BatchOrigins.Hosts.
 type BatchStored struct{ BatchReport }
 
 // Kind implements Body.

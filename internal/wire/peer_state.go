@@ -30,7 +30,7 @@ type DirectoryWatermark struct {
 // PeerState is what a host stores about one peer.
 type PeerState struct {
 	Host HostID
-	// Watermark is the latest one, of Directory. That is zero for a recovery's fence and for protocol version 4.
+	// Watermark is the latest one, of Directory. That is zero for a recovery's fence, and in a record from before directory ids.
 	Watermark  Watermark
 	Directory  DirectoryID
 	AppVersion uint64
