@@ -51,6 +51,8 @@ type Host struct {
 	closed         chan struct{}
 	unknownGroups  unknownGroups
 	duplicateCheck duplicateCheck
+	// quarantinedGroups is the result of wal.Log.ListQuarantinedGroups at the start.
+	quarantinedGroups []wal.QuarantinedGroup
 
 	mutex  sync.RWMutex
 	groups groupTable
@@ -79,6 +81,9 @@ func Open(config Config) (*Host, error) {
 	}
 	stored.Migrate()
 	h := newHost(&config, &stored)
+	if h.quarantinedGroups, err = store.Log.ListQuarantinedGroups(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open Config.DataDir %q: %w", config.DataDir, err), store.Log.Close())
+	}
 	if err := h.startEngine(store, &stored); err != nil {
 		return nil, errors.Join(err, store.Log.Close())
 	}
@@ -143,6 +148,7 @@ func (h *Host) Start() {
 	h.reportRecoveredDeletions()
 	h.startBackupService()
 	h.startCertificateChecks()
+	go h.releaseQuarantine(h.quarantinedGroups)
 	if h.Registry.IsAddressUnconfirmed() {
 		go h.probeStoredAddresses()
 	}

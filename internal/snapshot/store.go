@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,9 +22,8 @@ import (
 var ErrCorrupt = errors.New("snapshot file is corrupt")
 
 const (
-	directoryName    = "snapshots"
-	filePrefix       = "snapshot-"
-	quarantinePrefix = "quarantined-"
+	directoryName = "snapshots"
+	filePrefix    = "snapshot-"
 	// A larger file is freed in steps: freeing it at once stalls other syncs for a time proportional to its size.
 	truncationStepBytes = 16 << 20
 )
@@ -54,15 +52,14 @@ func (s *Store) formatPath(group wire.GroupID, file uint64) string {
 	return filepath.Join(s.directory, formatFileName(group, file))
 }
 
-// OpenStore creates the subdirectory if necessary, and deletes the files that no snapshot in groups names. After a
-// loss such a file may be the only copy of newer data, so it is moved to quarantine instead, where it replaces the
-// files of any earlier loss. The caller holds the lock on dataDirectory.
-func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup, loss wire.Loss) (*Store, error) {
+// OpenStore creates the subdirectory if necessary, and deletes the files that no snapshot in groups names. The caller
+// holds the lock on dataDirectory.
+func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup) (*Store, error) {
 	s := &Store{
 		fs: filesystem, directory: filepath.Join(dataDirectory, directoryName), readerCounts: map[string]int{},
 		payloads: map[wire.GroupID]payloadSizes{}, reserve: reserve.New(filesystem, dataDirectory),
 	}
-	if err := s.removeUnreferencedFiles(groups, loss != wire.LossNone); err != nil {
+	if err := s.removeUnreferencedFiles(groups); err != nil {
 		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)
 	}
 	return s, nil
@@ -86,49 +83,48 @@ func SyncFiles(filesystem vfs.FS, dataDirectory string) error {
 	return filesystem.SyncDirectory(directory)
 }
 
-func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup, quarantine bool) error {
-	if err := s.fs.MakeDirectory(s.directory); err != nil {
-		return err
-	}
-	names, err := s.fs.ListDirectory(s.directory)
-	if err != nil {
-		return err
+// UnreferencedFile is a snapshot file that the log does not name.
+type UnreferencedFile struct {
+	Path  string // relative to the data directory
+	Group wire.GroupID
+}
+
+// ListUnreferencedFiles returns the snapshot files in dataDirectory that no snapshot in groups names.
+func ListUnreferencedFiles(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup) (files []UnreferencedFile, err error) {
+	names, err := filesystem.ListDirectory(filepath.Join(dataDirectory, directoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
 	isReferenced := map[string]bool{}
 	for i := range groups {
 		if file := groups[i].Snapshot.File; file != 0 {
 			isReferenced[formatFileName(groups[i].ID, file)] = true
+		}
+	}
+	for _, name := range names {
+		var group wire.GroupID
+		if _, parseErr := fmt.Sscanf(name, filePrefix+"%d-", &group); parseErr == nil && !isReferenced[name] {
+			files = append(files, UnreferencedFile{Path: filepath.Join(directoryName, name), Group: group})
+		}
+	}
+	return files, err
+}
+
+func (s *Store) removeUnreferencedFiles(groups []wire.StoredGroup) error {
+	if err := s.fs.MakeDirectory(s.directory); err != nil {
+		return err
+	}
+	for i := range groups {
+		if file := groups[i].Snapshot.File; file != 0 {
 			s.recordPayloadSize(groups[i].ID, file, payloadSize{int64(groups[i].Snapshot.Size), true})
 		}
 	}
-	var unreferencedNames, quarantinedNames []string
-	for _, name := range names {
-		if strings.HasPrefix(name, quarantinePrefix) {
-			quarantinedNames = append(quarantinedNames, name)
-		} else if strings.HasPrefix(name, filePrefix) && !isReferenced[name] {
-			unreferencedNames = append(unreferencedNames, name)
-		}
+	dataDirectory := filepath.Dir(s.directory)
+	files, err := ListUnreferencedFiles(s.fs, dataDirectory, groups)
+	for _, file := range files {
+		err = errors.Join(err, s.fs.Remove(filepath.Join(dataDirectory, file.Path)))
 	}
-	if !quarantine || len(unreferencedNames) == 0 {
-		return s.removeFiles(unreferencedNames)
-	}
-	if err = s.removeFiles(quarantinedNames); err != nil {
-		return err
-	}
-	for _, name := range unreferencedNames {
-		err = s.fs.Rename(filepath.Join(s.directory, name), filepath.Join(s.directory, quarantinePrefix+name))
-		if err != nil {
-			return err
-		}
-	}
-	return s.fs.SyncDirectory(s.directory)
-}
-
-// RemoveQuarantinedFiles deletes the files that a loss has set aside, and returns how many it has found.
-func (s *Store) RemoveQuarantinedFiles() (fileCount int, err error) {
-	names, err := s.fs.ListDirectory(s.directory)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, quarantinePrefix) })
-	return len(names), errors.Join(err, s.removeFiles(names))
+	return err
 }
 
 // createFile also creates the subdirectory, if that alone has been deleted.
@@ -144,15 +140,6 @@ func (s *Store) createFile(path string) (vfs.File, error) {
 		return nil, err
 	}
 	return s.fs.Create(path)
-}
-
-func (s *Store) removeFiles(names []string) error {
-	for _, name := range names {
-		if err := s.fs.Remove(filepath.Join(s.directory, name)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Remove deletes a snapshot file, if it exists. The caller must first make the snapshot that replaces it durable.

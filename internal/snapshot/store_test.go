@@ -21,10 +21,10 @@ const (
 	testInlineLimit = 100
 )
 
-func openTestStore(t testing.TB, filesystem vfs.FS, loss wire.Loss, referencedFile uint64) *Store {
+func openTestStore(t testing.TB, filesystem vfs.FS, referencedFile uint64) *Store {
 	t.Helper()
 	groups := []wire.StoredGroup{{ID: testGroup, Snapshot: wire.Snapshot{File: referencedFile}}}
-	store, err := OpenStore(filesystem, "/data", groups, loss)
+	store, err := OpenStore(filesystem, "/data", groups)
 	require.NoError(t, err)
 	return store
 }
@@ -83,7 +83,7 @@ func replaceFile(t testing.TB, store *Store, file uint64, content []byte) {
 }
 
 func TestSmallPayloadStaysInline(t *testing.T) {
-	store := openTestStore(t, vfs.NewMemory(), wire.LossNone, 0)
+	store := openTestStore(t, vfs.NewMemory(), 0)
 	for _, size := range []int{0, testInlineLimit} {
 		data := generatePayload(size)
 		payload, err := writePayload(store, 1, data)
@@ -102,9 +102,9 @@ func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
 		syncIntervalBytes, 2*syncIntervalBytes + 12345,
 	} {
 		memory, data := vfs.NewMemory(), generatePayload(size)
-		snapshot := writeSnapshot(t, openTestStore(t, memory, wire.LossNone, 0), 1, data)
+		snapshot := writeSnapshot(t, openTestStore(t, memory, 0), 1, data)
 		memory.Crash(nil)
-		store := openTestStore(t, memory, wire.LossNone, 1)
+		store := openTestStore(t, memory, 1)
 		actual, err := readPayload(store, snapshot)
 		if require.NoError(t, errors.Join(err, store.Verify(testGroup, snapshot))); !bytes.Equal(actual, data) {
 			t.Fatalf("the payload of %d bytes changed", size)
@@ -126,18 +126,18 @@ func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
 // Catalog cases F25 and F30.
 func TestErrorOrPowerLossAtEveryStepKeepsPreviousSnapshot(t *testing.T) {
 	original := vfs.NewMemory()
-	previous := writeSnapshot(t, openTestStore(t, original, wire.LossNone, 0), 1, generatePayload(1000))
+	previous := writeSnapshot(t, openTestStore(t, original, 0), 1, generatePayload(1000))
 	data := generatePayload(syncIntervalBytes + 1000)
 	for failingStep, succeeded := 1, false; !succeeded; failingStep++ {
 		memory, step := original.Clone(), 0
-		store := openTestStore(t, memory, wire.LossNone, 1)
+		store := openTestStore(t, memory, 1)
 		store.fs = vfs.WithFaults(memory, func(vfs.Operation, string) error {
 			if step++; step != failingStep {
 				return nil
 			}
 			crashed := memory.Clone()
 			crashed.Crash(rand.New(rand.NewPCG(1, uint64(step))))
-			reopened := openTestStore(t, crashed, wire.LossNone, 1)
+			reopened := openTestStore(t, crashed, 1)
 			require.NoError(t, reopened.Verify(testGroup, previous))
 			requireFiles(t, reopened, formatFileName(testGroup, 1))
 			return syscall.ENOSPC
@@ -154,7 +154,7 @@ func TestErrorOrPowerLossAtEveryStepKeepsPreviousSnapshot(t *testing.T) {
 // Catalog case F28 (b).
 func TestDamagedBytesAreNeverReturned(t *testing.T) {
 	memory, data := vfs.NewMemory(), generatePayload(2*blockPayloadBytes+50)
-	store := openTestStore(t, memory, wire.LossNone, 0)
+	store := openTestStore(t, memory, 0)
 	snapshot, path := writeSnapshot(t, store, 1, data), store.formatPath(testGroup, 1)
 	content, err := vfs.ReadFile(memory, path)
 	require.NoError(t, err)
@@ -193,19 +193,6 @@ func TestDamagedBytesAreNeverReturned(t *testing.T) {
 	}
 }
 
-func TestUnreferencedFilesAreQuarantinedAfterLoss(t *testing.T) {
-	memory, data := vfs.NewMemory(), generatePayload(1000)
-	store := openTestStore(t, memory, wire.LossNone, 0)
-	writeSnapshot(t, store, 1, data)
-	for file := uint64(2); file < 4; file++ {
-		writeSnapshot(t, store, file, data)
-		for _, loss := range []wire.Loss{wire.LossDamaged, wire.LossDamaged, wire.LossNone} {
-			requireFiles(t, openTestStore(t, memory, loss, 1),
-				quarantinePrefix+formatFileName(testGroup, file), formatFileName(testGroup, 1))
-		}
-	}
-}
-
 func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
 	truncationCount, data := 0, make([]byte, truncationStepBytes+1)
 	store := openTestStore(t, vfs.WithFaults(vfs.NewMemory(), func(operation vfs.Operation, _ string) error {
@@ -213,7 +200,7 @@ func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
 			truncationCount++
 		}
 		return nil
-	}), wire.LossNone, 0)
+	}), 0)
 	reader, err := store.OpenReader(testGroup, writeSnapshot(t, store, 1, data))
 	require.NoError(t, errors.Join(err, store.Remove(testGroup, 1)))
 	_, err = io.Copy(io.Discard, reader)
@@ -227,13 +214,13 @@ func TestLargeFileIsFreedInStepsUnlessItHasReaders(t *testing.T) {
 }
 
 func FuzzSnapshotFile(f *testing.F) {
-	store := openTestStore(f, vfs.NewMemory(), wire.LossNone, 0)
+	store := openTestStore(f, vfs.NewMemory(), 0)
 	snapshot := writeSnapshot(f, store, 1, generatePayload(200))
 	content, err := vfs.ReadFile(store.fs, store.formatPath(testGroup, 1))
 	require.NoError(f, err)
 	f.Add(content, snapshot.Size, snapshot.Checksum, uint64(3), 50)
 	f.Fuzz(func(t *testing.T, content []byte, size uint64, checksum uint32, offset uint64, maxBytes int) {
-		store := openTestStore(t, vfs.NewMemory(), wire.LossNone, 0)
+		store := openTestStore(t, vfs.NewMemory(), 0)
 		replaceFile(t, store, 1, content)
 		snapshot := wire.Snapshot{Size: size, Checksum: checksum, File: 1}
 		if chunk, err := store.ReadChunk(testGroup, snapshot, offset, maxBytes); err == nil && len(chunk) > maxBytes {
@@ -247,7 +234,7 @@ func FuzzSnapshotFile(f *testing.F) {
 }
 
 func BenchmarkSnapshotFile(b *testing.B) {
-	store, err := OpenStore(vfs.OS(), b.TempDir(), nil, wire.LossNone)
+	store, err := OpenStore(vfs.OS(), b.TempDir(), nil)
 	require.NoError(b, err)
 	data := generatePayload(64 << 20)
 	snapshot := writeSnapshot(b, store, 1, data)
@@ -267,7 +254,7 @@ func BenchmarkSnapshotFile(b *testing.B) {
 
 func TestWriterCreatesADeletedSubdirectoryButNoDataDirectory(t *testing.T) {
 	dataDirectory := t.TempDir()
-	store, err := OpenStore(vfs.OS(), dataDirectory, nil, wire.LossNone)
+	store, err := OpenStore(vfs.OS(), dataDirectory, nil)
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(store.directory))
 	require.NoError(t, store.Verify(testGroup, writeSnapshot(t, store, 1, generatePayload(1000))))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -23,7 +22,7 @@ func TestSyncIntervalGrowsOnlyWithTheFixedCostOfASync(t *testing.T) {
 		var now time.Duration
 		syncCount := 0
 		memory := vfs.NewMemory()
-		store := openTestStore(t, memory, wire.LossNone, 0)
+		store := openTestStore(t, memory, 0)
 		store.SetPace(Pace{GetTime: func() time.Duration { return now }, BytesPerSecond: 256 << 20})
 		store.fs = vfs.WithFaults(memory, func(operation vfs.Operation, _ string) error {
 			if operation == vfs.OperationSync {

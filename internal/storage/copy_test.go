@@ -65,7 +65,7 @@ func TestBadSectorInSnapshotFileIsDamage(t *testing.T) {
 			return syscall.EIO
 		}
 		return nil
-	})}, "/data", nil, 0)
+	})}, "/data", nil)
 	s.requireNoError(errors.Join(task.Err, err))
 	if err = store.Verify(1, task.Snapshot); !errors.Is(err, snapshot.ErrCorrupt) || !errors.Is(err, syscall.EIO) {
 		t.Fatalf("the error is %v, expected ErrCorrupt and EIO", err)

@@ -227,7 +227,7 @@ func (readOnlyFS) Remove(string) error { return nil }
 // It changes nothing.
 func VerifySnapshotFiles(filesystem vfs.FS, directory string, groups []wire.StoredGroup) map[wire.GroupID]error {
 	failures := make(map[wire.GroupID]error)
-	store, openErr := snapshot.OpenStore(readOnlyFS{filesystem}, directory, groups, wire.LossNone)
+	store, openErr := snapshot.OpenStore(readOnlyFS{filesystem}, directory, groups)
 	for i := range groups {
 		group, err := &groups[i], openErr
 		if group.HardState.Diverged {

@@ -94,7 +94,7 @@ func (r *restorer) stageBackups(backups []io.Reader) (groups []RestoredGroup, er
 	if err = r.checkEmpty(); err != nil {
 		return nil, err
 	}
-	if r.snapshots, err = snapshot.OpenStore(r.options.FS, r.options.Directory, nil, wire.LossNone); err != nil {
+	if r.snapshots, err = snapshot.OpenStore(r.options.FS, r.options.Directory, nil); err != nil {
 		return nil, err
 	}
 	for i, backup := range backups {

@@ -61,7 +61,7 @@ func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 	report.IsScarce = report.AvailableBytes < 2*logBytes+snapshots.LargestBytes/4 // a large snapshot takes long
 	s.Log.PlanReclamation(wal.Volume{CapacityBytes: space.CapacityBytes, IsScarce: report.IsScarce})
 	if report.AvailableBytes < headroomBytes {
-		err = errors.Join(err, s.removeQuarantinedFiles())
+		err = errors.Join(err, s.freeQuarantineSpace())
 	}
 	return report, err
 }

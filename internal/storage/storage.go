@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
@@ -32,8 +33,9 @@ type Storage struct {
 	// attainedReserveBytes is the largest reserve that the volume has allowed, up to the present target.
 	attainedReserveBytes int64
 
-	logger                                        *slog.Logger // optional
-	isQuarantineEmpty, hasLoggedQuarantineRemoval bool
+	logger *slog.Logger
+	// isQuarantineChecked says that no quarantined file can be deleted before another group is released.
+	isQuarantineChecked atomic.Bool
 
 	// Throttle, if set, is called before snapshot bytes are written, and may block to limit their rate.
 	Throttle func(byteCount int)
@@ -45,22 +47,26 @@ func Open(options wal.Options, inlineBytes int) (*Storage, wire.StoredHost, erro
 	if err != nil {
 		return nil, stored, err
 	}
-	snapshots, err := snapshot.OpenStore(options.FS, options.Directory, stored.Groups, stored.Loss)
+	snapshots, err := snapshot.OpenStore(options.FS, options.Directory, stored.Groups)
 	if err != nil {
 		return nil, stored, errors.Join(err, log.Close())
 	}
 	snapshots.ShareReserve(log.GetReserve())
 	return &Storage{
 		Log: log, fs: options.FS, directory: options.Directory, snapshots: snapshots, inlineBytes: inlineBytes,
-		logger: options.Logger,
+		logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 	}, stored, nil
 }
 
 // openLog opens the write-ahead log. After a loss the files may be fresh copies, so it also syncs the snapshot files.
+// It quarantines the unreferenced ones, which a start would delete once the loss has been acknowledged.
 func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
 	log, stored, err := wal.Open(options)
 	if err == nil && stored.Loss != wire.LossNone {
-		if err = snapshot.SyncFiles(options.FS, options.Directory); err != nil {
+		if err = snapshot.SyncFiles(options.FS, options.Directory); err == nil {
+			err = quarantineSnapshotFiles(log, &options, stored.Groups)
+		}
+		if err != nil {
 			return nil, stored, errors.Join(err, log.Close())
 		}
 	}

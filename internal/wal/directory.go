@@ -17,7 +17,6 @@ const (
 	temporaryMetadataName = "metadata.tmp"
 	segmentPrefix         = "segment-"
 	markerPrefix          = "progress-"
-	quarantinePrefix      = "quarantined-"
 )
 
 func formatSegmentName(fileNumber uint64) string {
@@ -50,6 +49,7 @@ type directory struct {
 // directoryListing holds the files of the log, each kind in ascending order. Other files are ignored.
 type directoryListing struct {
 	hasMetadata      bool
+	hasManifest      bool
 	fileNumbers      []uint64
 	markers          []progressMarker
 	quarantinedNames []string
@@ -83,6 +83,7 @@ func (d directory) listFiles() (listing directoryListing, err error) {
 			listing.quarantinedNames = append(listing.quarantinedNames, name)
 		}
 		listing.hasMetadata = listing.hasMetadata || name == metadataName
+		listing.hasManifest = listing.hasManifest || name == manifestName
 	}
 	slices.Sort(listing.fileNumbers)
 	return listing, err
@@ -157,32 +158,39 @@ func (d directory) removeExtraMarkers(listing *directoryListing) error {
 	return d.syncEntries()
 }
 
-// removeUnlistedFiles deletes, or moves to quarantine, the segment files that files does not list.
-func (d directory) removeUnlistedFiles(listing *directoryListing, files []*segmentFile, quarantine bool) (err error) {
+// takeUnlistedFiles removes from the listing, and returns, the numbers of the segment files that are not among files.
+func (l *directoryListing) takeUnlistedFiles(files []*segmentFile) (unlistedNumbers []uint64) {
 	var keptNumbers []uint64
-	for _, number := range listing.fileNumbers {
-		name := formatSegmentName(number)
-		switch {
-		case slices.ContainsFunc(files, func(file *segmentFile) bool { return file.number == number }):
+	for _, number := range l.fileNumbers {
+		if slices.ContainsFunc(files, func(file *segmentFile) bool { return file.number == number }) {
 			keptNumbers = append(keptNumbers, number)
-		case quarantine:
-			err = d.fs.Rename(d.joinPath(name), d.joinPath(quarantinePrefix+name))
-		default:
-			err = d.fs.Remove(d.joinPath(name))
-		}
-		if err != nil {
-			return err
+		} else {
+			unlistedNumbers = append(unlistedNumbers, number)
 		}
 	}
-	listing.fileNumbers = keptNumbers
-	return nil
+	l.fileNumbers = keptNumbers
+	return unlistedNumbers
 }
 
-func (d directory) clearQuarantine(listing *directoryListing) error {
-	for _, name := range listing.quarantinedNames {
-		if err := d.fs.Remove(d.joinPath(name)); err != nil {
-			return err
-		}
+// replaceFile atomically replaces a file with the result of encode, which is given the description of the new file. After
+// an error either version may be the durable one.
+func (d directory) replaceFile(name, temporaryName string, encode func(vfs.FileInfo) []byte) error {
+	if err := d.removeIfPresent(temporaryName); err != nil {
+		return err
 	}
-	return nil
+	_, err := d.createFile(temporaryName, func(file vfs.File, info vfs.FileInfo) error {
+		_, err := file.WriteAt(encode(info), 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The files that the content lists must be durable before it is.
+	if err = d.syncEntries(); err != nil {
+		return err
+	}
+	if err = d.fs.Rename(d.joinPath(temporaryName), d.joinPath(name)); err != nil {
+		return err
+	}
+	return d.syncEntries()
 }

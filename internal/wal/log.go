@@ -103,6 +103,8 @@ type Log struct {
 	// mayHaveStoredLoss says that the durable metadata may have been written with hasLostRecord.
 	mayHaveStoredLoss bool
 
+	manifestMutex channelMutex // held during a change of the quarantine, before mutex
+
 	metadataMutex  channelMutex
 	metadata       metadata
 	deferMetadata  bool         // set while a damaged log is rebuilt, which one metadata update then commits
@@ -137,12 +139,6 @@ func (l *Log) DiskBytes() int64 {
 	return totalBytes
 }
 
-// RemoveQuarantinedFiles deletes the segment files that a loss has set aside, and returns how many it has found.
-func (l *Log) RemoveQuarantinedFiles() (fileCount int, err error) {
-	listing, err := l.directory.listFiles()
-	return len(listing.quarantinedNames), errors.Join(err, l.directory.clearQuarantine(&listing))
-}
-
 // GetReserve returns the disk space that the log uses when the volume is full.
 func (l *Log) GetReserve() *reserve.File { return l.reserve }
 
@@ -152,6 +148,8 @@ func (l *Log) Close() error {
 	if err := l.finishRetirement(); err != nil {
 		l.logger.Warn("a damaged segment remains, so the next start may report a loss", "directory", l.directory.path, "error", err)
 	}
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.maintainMutex.Lock()

@@ -188,26 +188,6 @@ func TestMissingMetadataKeepsAllGroups(t *testing.T) {
 	require.NoError(t, history[len(history)-1].compareContent(log))
 }
 
-func TestQuarantineHoldsOnlyLatestDamagedFiles(t *testing.T) {
-	random := newRandom(3)
-	memory, _ := createClosedLog(t, random, 100)
-	for range 3 {
-		expected := readFiles(t, memory, testDirectory)
-		segmentPaths := listPaths(t, memory, testDirectory, segmentPrefix)
-		require.NoError(t, memory.FlipBit(filepath.Join(testDirectory, metadataName), 70))
-		requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
-		actual, paths := readFiles(t, memory, testDirectory), listPaths(t, memory, testDirectory, quarantinePrefix)
-		if len(paths) != len(segmentPaths) {
-			t.Fatalf("quarantine holds %v, expected %v", paths, segmentPaths)
-		}
-		for i, path := range paths {
-			if !slices.Equal(actual[path], expected[segmentPaths[i]]) {
-				t.Fatalf("%s differs from %s", path, segmentPaths[i])
-			}
-		}
-	}
-}
-
 func TestLossIsReportedUntilHostStateIsWritten(t *testing.T) {
 	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
 		memory, history := createClosedLog(t, random, 60)

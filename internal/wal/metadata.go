@@ -3,9 +3,7 @@ package wal
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -111,24 +109,8 @@ func (d directory) readMetadata() (metadata, error) {
 
 // writeMetadata atomically replaces the metadata file. After an error either version may be the durable one.
 func (d directory) writeMetadata(m metadata) error {
-	path := d.joinPath(temporaryMetadataName)
-	if err := d.fs.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	_, err := d.createFile(temporaryMetadataName, func(file vfs.File, info vfs.FileInfo) error {
+	return d.replaceFile(metadataName, temporaryMetadataName, func(info vfs.FileInfo) []byte {
 		m.identity = info.Identity
-		_, err := file.WriteAt(m.encode(), 0)
-		return err
+		return m.encode()
 	})
-	if err != nil {
-		return err
-	}
-	// The files that m lists must be durable before m is.
-	if err = d.syncEntries(); err != nil {
-		return err
-	}
-	if err = d.fs.Rename(path, d.joinPath(metadataName)); err != nil {
-		return err
-	}
-	return d.syncEntries()
 }

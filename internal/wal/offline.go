@@ -18,6 +18,8 @@ type Description struct {
 	Findings         []string // the evidence for a Host.Loss that no Open has recorded yet
 	DiskBytes        int64    // of the segment files
 	QuarantinedFiles []string
+	// Quarantine includes the groups of the files that the next Open will quarantine.
+	Quarantine QuarantineManifest
 }
 
 // runOffline locks an existing data directory, loads its metadata and calls run.
@@ -44,7 +46,7 @@ func Inspect(filesystem vfs.FS, directory string) (Description, error) {
 		}
 		description = Description{
 			ClusterID: r.metadata.clusterID, HostID: r.metadata.hostID, Host: r.buildStoredHost(), Findings: r.findings,
-			FormatVersion: int(r.metadata.version), QuarantinedFiles: r.listing.quarantinedNames,
+			FormatVersion: int(r.metadata.version), QuarantinedFiles: r.listing.quarantinedNames, Quarantine: r.quarantine,
 		}
 		for _, file := range r.files {
 			description.DiskBytes += file.size

@@ -63,7 +63,7 @@ func openLog(options *Options) (*Log, wire.StoredHost, error) {
 	l := &Log{
 		directory: directory{fs: options.FS, path: options.Directory}, lock: lock, logger: options.Logger,
 		segmentBytes: int64(options.SegmentBytes), blockBytes: int64(options.BlockBytes), runConcurrently: options.RunConcurrently,
-		metadataMutex: make(channelMutex, 1), reserve: reserve.New(options.FS, options.Directory),
+		metadataMutex: make(channelMutex, 1), manifestMutex: make(channelMutex, 1), reserve: reserve.New(options.FS, options.Directory),
 		handles: &handleCache{
 			openFile: func(path string) (vfs.File, error) { return vfs.OpenSynchronous(options.FS, path) },
 		},
@@ -136,16 +136,13 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		if r.isIncompleteCopy {
 			l.metadata.loss = wire.LossDamaged
 		}
-		if err = l.directory.clearQuarantine(&r.listing); err != nil {
-			return host, err
-		}
 	}
 	if r.copiedFrame != nil { // a start after a crash needs the copy, until the frame has been written again
 		l.metadata.copySeed = r.metadata.getCopySeed()
 	}
 	l.allowsFields = l.metadata.version == formatVersion
 	l.logID, l.lossCount = l.metadata.logID, l.metadata.lossCount
-	if err = l.directory.removeUnlistedFiles(&r.listing, r.files, host.Loss != wire.LossNone); err != nil {
+	if err = l.disposeOfUnlistedFiles(r); err != nil {
 		return host, err
 	}
 	if r.detectedLoss == wire.LossDamaged {

@@ -30,7 +30,11 @@ func (l *Log) rebuildLog(r *recovery, host *wire.StoredHost, logID uint64) error
 	if err := l.commitRecovery(&r.listing); err != nil {
 		return err
 	}
-	return l.directory.removeUnlistedFiles(&r.listing, l.files, true)
+	var damagedNames []string
+	for _, number := range r.listing.takeUnlistedFiles(l.files) {
+		damagedNames = append(damagedNames, formatSegmentName(number))
+	}
+	return l.QuarantineFiles(damagedNames, nil)
 }
 
 // copyGroup adds a group to batch, which it writes and resets whenever it is full.

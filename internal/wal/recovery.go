@@ -28,6 +28,7 @@ type recovery struct {
 	lastFrame          frame
 	durableOldestFrame uint64 // where recovery would start if lastFrame were lost; zero if unknown
 	groups             map[wire.GroupID]recoveredGroup
+	quarantine         QuarantineManifest // as Open will store it, except for the paths
 
 	detectedLoss wire.Loss
 	findings     []string // the evidence for detectedLoss
@@ -110,9 +111,11 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	}
 	r.resolveGroups()
 	if r.detectedLoss == wire.LossDamaged {
-		return r.salvageSoleVoters()
+		if err := r.salvageSoleVoters(); err != nil {
+			return err
+		}
 	}
-	return nil
+	return r.loadQuarantine()
 }
 
 func (r *recovery) openFiles(handles *handleCache) error {
