@@ -52,11 +52,30 @@ func (h *Host) InitCluster(ctx context.Context) error {
 // If no copy survives, it starts empty. A group of which no host has any data is then forgotten, so a program that starts
 // it with InitialVoters creates it again.
 func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
+	return h.RebuildCatalogWithOptions(ctx, CatalogRebuildOptions{LostHosts: lostHosts})
+}
+
+// CatalogRebuildOptions configures [Host.RebuildCatalogWithOptions].
+type CatalogRebuildOptions struct {
+	// LostHosts lists the hosts whose data is given up.
+	LostHosts []HostID
+	// FinalizeUpgrade also has the effect of [Host.FinalizeUpgrade], which needs a catalog. The call then fails with
+	// [ErrInvalidChange], and changes nothing, if a remaining host runs the previous release.
+	FinalizeUpgrade bool
+}
+
+// RebuildCatalogWithOptions is [Host.RebuildCatalog] with options.
+func (h *Host) RebuildCatalogWithOptions(ctx context.Context, options CatalogRebuildOptions) error {
 	var ids []wire.HostID
-	for _, id := range lostHosts {
+	for _, id := range options.LostHosts {
 		ids = append(ids, wire.HostID(id))
 	}
-	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.RebuildCatalog(ids...) })
+	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
+		if options.FinalizeUpgrade {
+			return agent.RebuildFinalizedCatalog(ids...)
+		}
+		return agent.RebuildCatalog(ids...)
+	})
 	return wrapError(err, "rebuild the catalog of cluster %q", h.config.ClusterID)
 }
 

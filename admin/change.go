@@ -67,7 +67,7 @@ var parametersByAction = map[Action][]string{
 	ActionDecommissionHost:  {"host"},
 	ActionVacateHost:        {"host"},
 	ActionRemovePeerAddress: {"host"},
-	ActionRebuildCatalog:    {"lost"},
+	ActionRebuildCatalog:    {"lost", "finalize"},
 	ActionFinalizeUpgrade:   {},
 
 	ActionManageGroups:     {"groups", "voter_count"},
@@ -89,6 +89,7 @@ type change struct {
 	lostHosts         []termraft.HostID
 	address           string
 	shouldWait, force bool
+	finalizesUpgrade  bool
 	timeout           time.Duration
 	// defersPins says that the action changes voters while the catalog does not answer.
 	defersPins bool
@@ -102,7 +103,7 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	p := parseParameters(request, slices.Concat(names, extraNames, []string{"timeout"})...)
 	c := &change{
 		action: action, address: p.getString("address"), shouldWait: p.getBool("wait"), force: p.getBool("force"),
-		timeout: p.getTimeout(defaultChangeTimeout),
+		timeout: p.getTimeout(defaultChangeTimeout), finalizesUpgrade: p.getBool("finalize"),
 	}
 	if c.groups, c.isAllGroups = p.getGroups(); slices.Contains(names, "groups") && c.groups == nil && !c.isAllGroups {
 		p.rejectValue("groups", `"all" or group ids`)

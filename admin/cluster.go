@@ -40,7 +40,8 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 		return host.RemovePeerAddress(c.host)
 	},
 	ActionRebuildCatalog: func(ctx context.Context, host *termraft.Host, c *change) error {
-		return host.RebuildCatalog(ctx, c.lostHosts...)
+		return host.RebuildCatalogWithOptions(ctx,
+			termraft.CatalogRebuildOptions{LostHosts: c.lostHosts, FinalizeUpgrade: c.finalizesUpgrade})
 	},
 	ActionFinalizeUpgrade: func(ctx context.Context, host *termraft.Host, _ *change) error {
 		return host.FinalizeUpgrade(ctx)

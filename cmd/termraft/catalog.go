@@ -38,13 +38,14 @@ termraft can be rolled back. Every host must answer. "termraft hosts list" shows
 
 func newCatalogRebuildCommand(flags *adminFlags) *cobra.Command {
 	var lostHosts []termraft.HostID
+	var finalizesUpgrade bool
 	parameters := url.Values{}
 	command := newCatalogChangeCommand(clusterChange{
 		flags: flags, action: admin.ActionRebuildCatalog, parameters: parameters,
 		consequence: "replace the catalog, and give up the data of the hosts in --lost",
 		successText: `The catalog is rebuilt. "termraft groups list" shows whether its groups are still managed.`,
 	}, &cobra.Command{
-		Use:   "rebuild [--lost ID,...] [--confirm]",
+		Use:   "rebuild [--lost ID,...] [--finalize] [--confirm]",
 		Short: "Replace a catalog that has permanently lost its majority",
 		Long: `Replace a catalog that has permanently lost its majority, while the hosts keep serving. The command is
 refused if the old catalog can serve.
@@ -55,9 +56,15 @@ because its volume may only be missing. The lost hosts are refused until their d
 The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions.
 If none survives, every group is pinned, and one of which no host has data is forgotten.`,
 		Example: "  termraft catalog rebuild --lost 3,4,5 --confirm",
-		PreRun:  func(*cobra.Command, []string) { parameters.Set("lost", joinValues(lostHosts, ",")) },
+		PreRun: func(*cobra.Command, []string) {
+			parameters.Set("lost", joinValues(lostHosts, ","))
+			if finalizesUpgrade { // the previous release refuses the parameter
+				parameters.Set("finalize", "true")
+			}
+		},
 	})
 	command.Flags().Var(newDecimalListValue(&lostHosts), "lost", "`IDs` of the hosts whose disks are given up, comma-separated")
+	command.Flags().BoolVar(&finalizesUpgrade, "finalize", false, "also finalize the upgrade, which can then not be rolled back")
 	return command
 }
 

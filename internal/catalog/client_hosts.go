@@ -60,9 +60,11 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	if own.State == HostAwaited || own.State == HostActive && !isOwnDirectory {
 		c.registeredRevision = 0
 	}
+	// A registration also tells the catalog of a finalization that only this directory has.
+	isCurrent := own.isEqualTo(&a.config.Settings) && received.MinProtocolVersion >= a.getVersioning().FinalizedVersion
 	// The catalog ignores a registration from before its last round, so only the record proves success.
 	isRegistered := own.IsDecommissioned ||
-		own.State == HostActive && isOwnDirectory && (hasRegistered || own.isEqualTo(&a.config.Settings))
+		own.State == HostActive && isOwnDirectory && (hasRegistered || isCurrent)
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	isJoining := a.stored.IsNew && a.mayJoinCatalog()
 	hasNewPlacement := slices.ContainsFunc(received.Groups, a.hasUnseenPlacement)

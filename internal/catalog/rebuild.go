@@ -33,6 +33,15 @@ type rebuildCall struct {
 // RebuildCatalog begins the replacement of a catalog that has lost its majority with lostHosts. It waits for every
 // other host, and then asks the one with the newest copy to begin a catalog with that content.
 func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
+	return a.rebuildCatalog(lostHosts, false)
+}
+
+// RebuildFinalizedCatalog is RebuildCatalog, and finalizes protocol version 6, which every remaining host must speak.
+func (a *Agent) RebuildFinalizedCatalog(lostHosts ...wire.HostID) *Call {
+	return a.rebuildCatalog(lostHosts, true)
+}
+
+func (a *Agent) rebuildCatalog(lostHosts []wire.HostID, finalizesUpgrade bool) *Call {
 	lostHosts = sortHosts(slices.Clone(lostHosts))
 	r := rebuildCall{inventory: inventory{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 	return a.startCall(&Call{
@@ -56,12 +65,14 @@ func (a *Agent) RebuildCatalog(lostHosts ...wire.HostID) *Call {
 				r = rebuildCall{inventory: inventory{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 				a.scheduleStep(0)
 			case r.bootstrapHost == 0:
-				a.selectBootstrapHost(call, &r)
+				a.selectBootstrapHost(call, &r, finalizesUpgrade)
 			case a.isDue(r.nextRequestAt):
 				r.nextRequestAt = a.scheduleStep(operatorRetryInterval.ToDuration(a.config.ElectionTimeout))
 				call.hasSentChange = true
 				call.Err = fmt.Errorf("host %d, which has the newest copy, has not begun the new catalog", r.bootstrapHost)
-				a.send(r.bootstrapHost, &message{Rebuild: &rebuildRequest{Lineage: r.lineage, LostHosts: lostHosts}})
+				a.send(r.bootstrapHost, &message{Rebuild: &rebuildRequest{
+					Lineage: r.lineage, LostHosts: lostHosts, FinalizesUpgrade: finalizesUpgrade,
+				}})
 			}
 		},
 	})
@@ -71,8 +82,8 @@ func describeMajority(voters []wire.HostID) error {
 	return fmt.Errorf("the catalog on hosts %v is not replaced: %w", voters, ErrCatalogHasMajority)
 }
 
-// selectBootstrapHost sets r.bootstrap host once the inventory is complete, or ends call if the inventory forbids the rebuild.
-func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall) {
+// selectBootstrapHost sets r.bootstrapHost once the inventory is complete, or ends call if the inventory forbids the rebuild.
+func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall, finalizesUpgrade bool) {
 	answers, err := a.advanceInventory(&r.inventory)
 	if call.Err = errors.New("the old catalog still has time to answer"); err != nil {
 		call.Err = fmt.Errorf("%w; a rebuild waits for every host that was not named as lost", err)
@@ -92,6 +103,12 @@ func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall) {
 	}
 	if hasCatalogMajority(answers) {
 		call.finish(describeMajority(a.stored.Catalog.Voters))
+		return
+	}
+	isCurrent := func(host wire.HostID) bool { return a.getContact(host).answer.Rules >= currentRules }
+	if outdated := slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), isCurrent); finalizesUpgrade && len(outdated) > 0 {
+		call.finish(fmt.Errorf("%w: hosts %v run the previous release; upgrade them, or rebuild without finalizing",
+			request.ErrInvalidChange, outdated))
 		return
 	}
 	r.bootstrapHost = chooseBootstrapHost(answers, a.findPreferredBootstrapHost(r, answers))

@@ -18,6 +18,8 @@ import (
 type rebuildRequest struct {
 	Lineage   uint64        `json:"lineage"`
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
+	// FinalizesUpgrade says that the new catalog has protocol version 6 as its minimum.
+	FinalizesUpgrade bool `json:"finalize,omitempty"`
 }
 
 // rebuildLeaseTimeouts is the time, in election timeouts, for which a request keeps the bootstrap host working. A bootstrap host that
@@ -79,6 +81,9 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 	if received.Lineage != a.stored.Catalog.Lineage {
 		a.send(from, &message{IsNotice: true}) // which names the later catalog
 		return
+	}
+	if received.FinalizesUpgrade && a.registry.GetMinProtocolVersion() < protocol6Rules {
+		a.registry.update(func(content *registryContent) { content.MinProtocolVersion = protocol6Rules })
 	}
 	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
 		*f = bootstrapHost{request: *received}
