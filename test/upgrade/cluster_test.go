@@ -20,27 +20,28 @@ import (
 )
 
 const (
-	previousRelease = "7fc4405"
-	// latestRelease speaks the same protocol versions as the working tree.
-	latestRelease = "fd99a5c"
+	previousRelease = "91aca88"
 	// initialHostCount exceeds the catalog's five voters, so that some hosts only call it.
 	initialHostCount = 7
 	groupCount       = 14
 	commandTimeout   = 2 * time.Minute
 )
 
-// buildCommands returns the paths of the termraft command of release and of the working tree.
-func buildCommands(t *testing.T, release string) (previous, current string) {
+// buildCommands returns the paths of the termraft command of previousRelease and of the working tree, and of
+// testdata/client with the packages of previousRelease.
+func buildCommands(t *testing.T) (previous, current, previousClient string) {
 	directory := t.TempDir()
-	previous, current = filepath.Join(directory, "previous"), filepath.Join(directory, "current")
 	build := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", `cd ../..
-		go build -o "$3" ./cmd/termraft
+		go build -o "$2/current" ./cmd/termraft
 		git archive "$0" | tar -x -C "$1"
-		cd "$1" && go build -trimpath -o "$2" ./cmd/termraft`, release, t.TempDir(), previous, current)
+		cp -r test/upgrade/testdata/client "$1"
+		cd "$1"
+		go build -trimpath -o "$2/previous" ./cmd/termraft
+		go build -trimpath -o "$2/client" ./client`, previousRelease, t.TempDir(), directory)
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build %s and the working tree: %v\n%s", release, err, output)
+		t.Fatalf("build %s and the working tree: %v\n%s", previousRelease, err, output)
 	}
-	return previous, current
+	return filepath.Join(directory, "previous"), filepath.Join(directory, "current"), filepath.Join(directory, "client")
 }
 
 type host struct {
@@ -107,6 +108,10 @@ func (c *cluster) joinHost(seed *host, executable string) *host {
 	return h
 }
 
+func (c *cluster) getDataDirectory(h *host) string {
+	return filepath.Join(c.directory, fmt.Sprint(h.id))
+}
+
 func (c *cluster) getLogPath(h *host) string {
 	return filepath.Join(c.directory, fmt.Sprint(h.id, ".log"))
 }
@@ -122,7 +127,7 @@ func (c *cluster) startHost(h *host, executable string) {
 	require.NoError(c, err)
 	command := exec.Command(executable, "serve", fmt.Sprint("--id=", h.id), "--peers="+h.peers, "--listen="+h.peerAddress,
 		"--http-address="+h.httpAddress, "--client-address="+h.clientAddress, fmt.Sprint("--groups=", groupCount),
-		"--replicas=3", fmt.Sprint("--zone=zone-", h.id), "--data-dir="+filepath.Join(c.directory, fmt.Sprint(h.id)))
+		"--replicas=3", fmt.Sprint("--zone=zone-", h.id), "--data-dir="+c.getDataDirectory(h))
 	command.Stderr = log
 	h.executable = executable
 	h.process, err = subprocess.Start(command, subprocess.Options{})

@@ -6,6 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -91,80 +97,134 @@ func (c *cluster) useCatalog(group string, creator, destroyer *host) {
 
 func (c *cluster) expectMinProtocolVersion(h *host, expected int) {
 	c.Helper()
-	c.runCommand(h, "catalog", "finalize-upgrade", "--confirm")
 	if output := c.runCommand(h, "hosts", "list"); !strings.Contains(output, fmt.Sprint("protocol version is ", expected)) {
 		c.Fatalf("expected the minimum protocol version %d:\n%s", expected, output)
 	}
 }
 
+func (c *cluster) finalizeUpgrade(h *host, expectedVersion int) {
+	c.Helper()
+	c.runCommand(h, "catalog", "finalize-upgrade", "--confirm")
+	c.expectMinProtocolVersion(h, expectedVersion)
+}
+
+var incompatibilityPattern = regexp.MustCompile(`.*(invalid frame|cannot be encoded|malformed|may lack data|halted|diverge|panic).*`)
+
+// expectCompatibleLogs fails if a host has logged a frame, a record or a state that it could not use.
+func (c *cluster) expectCompatibleLogs() {
+	for _, h := range c.hosts {
+		if line := incompatibilityPattern.FindString(c.readLog(h)); line != "" {
+			c.Errorf("host %d logged: %s", h.id, line)
+		}
+	}
+}
+
+// verifyBackup takes a backup through h, and returns the output and the error of its verification by executable.
+func (c *cluster) verifyBackup(h *host, executable string) (string, error) {
+	path := filepath.Join(c.TempDir(), "backup")
+	c.runCommand(h, "backup", path)
+	output, err := exec.CommandContext(c.Context(), executable, "restore", "--verify", path).CombinedOutput()
+	return string(output), err
+}
+
+// describeFiles lists the name, the modification time and the checksum of everything in the data directory of h.
+func (c *cluster) describeFiles(h *host) (description string) {
+	require.NoError(c, filepath.Walk(c.getDataDirectory(h), func(path string, info fs.FileInfo, err error) error {
+		var content []byte
+		if err == nil && !info.IsDir() {
+			content, err = os.ReadFile(path)
+		}
+		if err == nil {
+			description += fmt.Sprintln(path, info.ModTime(), crc32.ChecksumIEEE(content))
+		}
+		return err
+	}))
+	return description
+}
+
+// expectRefusedDirectory checks that previous refuses the directory of h and leaves it unchanged, and restarts h.
+func (c *cluster) expectRefusedDirectory(h *host, previous string) {
+	current := h.executable
+	c.runCommand(h, "drain")
+	c.stopHost(h)
+	expected := c.describeFiles(h)
+	c.startHost(h, previous)
+	require.WaitUntil(c, commandTimeout, "the previous release refuses the directory", func() bool {
+		return strings.Contains(c.readLog(h), "the format version is 3, but this build reads only versions 1 to 2")
+	})
+	<-h.process.Exited
+	if actual := c.describeFiles(h); actual != expected {
+		c.Errorf("the previous release changed the directory of host %d to\n%s\nexpected\n%s", h.id, actual, expected)
+	}
+	c.startHost(h, current)
+	c.runCommand(h, "status", "--wait", "ready")
+}
+
 func TestUpgrade(t *testing.T) {
-	previous, current := buildCommands(t, previousRelease)
+	previous, current, previousClient := buildCommands(t)
 
 	t.Run("rolls back", func(t *testing.T) {
 		t.Parallel()
 		c := newCluster(t, previous)
-		verifyTasks := c.startLoad()
+		verifyTasks := c.startClients(previousClient)
 		c.rollHosts(current, c.hosts[:3])
 		c.useCatalog("101", c.hosts[0], c.hosts[6])
-		c.expectMinProtocolVersion(c.hosts[0], 4)
+		c.finalizeUpgrade(c.hosts[0], 5)
 		c.rollHosts(current, c.hosts[3:])
 		c.useCatalog("102", c.hosts[6], c.hosts[1])
 		c.joinHost(c.hosts[5], current)
+		if output, err := c.verifyBackup(c.hosts[0], previous); err != nil {
+			t.Errorf("the previous release refuses a backup from before the finalization: %v\n%s", err, output)
+		}
 		c.rollHosts(previous, c.hosts)
 		c.useCatalog("103", c.hosts[7], c.hosts[2])
 		c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
 		verifyTasks()
+		c.expectCompatibleLogs()
 	})
 
 	t.Run("finalizes", func(t *testing.T) {
 		t.Parallel()
 		c := newCluster(t, previous)
-		verifyTasks := c.startLoad()
+		verifyTasks := c.startClients(previousClient)
 		c.rollHosts(current, c.hosts[2:])
 		c.useCatalog("101", c.hosts[0], c.hosts[6])
 		c.useCatalog("102", c.hosts[5], c.hosts[1])
+		for _, h := range c.hosts[1:3] { // each release gathers groups from the other
+			if output, err := c.verifyBackup(h, previous); err != nil {
+				t.Errorf("the previous release refuses the backup of host %d: %v\n%s", h.id, err, output)
+			}
+		}
 		joined := c.joinHost(c.hosts[6], previous)
 		c.rollHosts(current, []*host{c.hosts[0], c.hosts[1], joined})
-		c.expectMinProtocolVersion(c.hosts[0], 5)
+		c.finalizeUpgrade(c.hosts[0], 6)
 		c.useCatalog("103", c.hosts[6], c.hosts[0])
 		c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
-
-		c.runCommand(joined, "drain")
-		c.stopHost(joined)
-		c.startHost(joined, previous)
-		require.WaitUntil(t, commandTimeout, "the previous release refuses the directory", func() bool {
-			return strings.Contains(c.readLog(joined), "has finalized its upgrade")
-		})
-		<-joined.process.Exited
-		c.startHost(joined, current)
-		c.runCommand(joined, "status", "--wait", "ready")
+		c.expectRefusedDirectory(joined, previous)
+		c.expectRefusedDirectory(c.hosts[2], previous)
+		if output, err := c.verifyBackup(c.hosts[0], previous); err == nil || !strings.Contains(output, "format version 4") {
+			t.Errorf("the previous release gave %v for a backup from after the finalization:\n%s", err, output)
+		}
 		verifyTasks()
+		c.expectCompatibleLogs()
 	})
-}
 
-func TestUpgradeFromTheLatestRelease(t *testing.T) {
-	previous, _ := buildCommands(t, previousRelease)
-	latest, current := buildCommands(t, latestRelease)
-
-	// A cluster that the latest release has begun is finalized, and one that it has taken over is not.
-	for name, bootstrapHost := range map[string]string{"finalized": latest, "not finalized": previous} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, bootstrapHost)
-			verifyTasks := c.startLoad()
-			if bootstrapHost != latest {
-				c.rollHosts(latest, c.hosts)
-			}
-			c.rollHosts(current, c.hosts[:3])
-			c.useCatalog("101", c.hosts[0], c.hosts[6])
-			c.useCatalog("102", c.hosts[5], c.hosts[1])
-			c.joinHost(c.hosts[6], current)
-			c.rollHosts(current, c.hosts[3:initialHostCount])
-			c.useCatalog("103", c.hosts[6], c.hosts[1])
-			c.rollHosts(latest, c.hosts)
-			c.useCatalog("104", c.hosts[7], c.hosts[2])
-			c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
-			verifyTasks()
-		})
-	}
+	t.Run("rebuilds the catalog", func(t *testing.T) {
+		t.Parallel()
+		c := newCluster(t, previous)
+		c.rollHosts(current, c.hosts[:2])
+		for _, h := range c.hosts[2:5] {
+			h.process.Kill()
+		}
+		rebuild := []string{"catalog", "rebuild", "--lost=3,4,5", "--confirm"}
+		output, err := c.tryCommand(c.hosts[0], append(rebuild, "--finalize")...)
+		if err == nil || !strings.Contains(output, "hosts [6 7] run the previous release") {
+			t.Fatalf("a rebuild with --finalize gave %v, expected a refusal:\n%s", err, output)
+		}
+		c.runCommand(c.hosts[0], rebuild...)
+		c.expectMinProtocolVersion(c.hosts[0], 5)
+		c.expectMinProtocolVersion(c.hosts[6], 5)
+		c.useCatalog("101", c.hosts[6], c.hosts[1])
+		c.expectCompatibleLogs()
+	})
 }
