@@ -20,19 +20,27 @@ func DecodeRetentionNotice(d *Decoder) RetentionNotice {
 
 // StateHash is the hash of the sender's state after the entry at Index. With Index zero, it asks the leader to append
 // a hash check.
-type StateHash struct{ Index, Hash uint64 }
+type StateHash struct {
+	Index, Hash uint64
+	// IsUnconfirmedCopy is Provenance.IsUnconfirmedCopy for the hashed state.
+	IsUnconfirmedCopy bool
+}
 
 // Kind implements Body.
 func (StateHash) Kind() MessageKind { return KindStateHash }
 
 // AppendTo implements Body.
 func (m StateHash) AppendTo(buffer []byte) []byte {
-	return AppendFixed64(AppendUvarint(buffer, m.Index), m.Hash)
+	fields := NewFieldEncoder(AppendFixed64(AppendUvarint(buffer, m.Index), m.Hash))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeStateHash reads the body of a KindStateHash message.
 func DecodeStateHash(d *Decoder) StateHash {
-	return StateHash{Index: d.ReadUvarint(), Hash: d.ReadFixed64()}
+	m := StateHash{Index: d.ReadUvarint(), Hash: d.ReadFixed64()}
+	d.ReadFields(m.visitFields)
+	return m
 }
 
 // HashCheckData is the Data of an EntryNoop at which the replicas hash their state.

@@ -29,7 +29,13 @@ func (s Snapshot) HasFields() bool {
 }
 
 func (s *Snapshot) visitFields(c *FieldCodec) {
-	visitNoFields(c)
+	c.VisitBool(Ignorable(1), &s.IsConfirmed)
+	c.VisitBool(Required(2), &s.IsUnconfirmedCopy)
+	c.VisitBool(Ignorable(3), &s.FollowsDivergence)
+}
+
+func (m *StateHash) visitFields(c *FieldCodec) {
+	c.VisitBool(Required(1), &m.IsUnconfirmedCopy)
 }
 
 // The first field of a HostState raises the format version of the directory at the finalization.

@@ -110,6 +110,18 @@ type Snapshot struct {
 	IsCheckpoint bool
 	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
 	TrailingCount uint64
+	Provenance
+}
+
+// Provenance is what the checks of the state hashes have shown about a snapshot. It is zero for a state machine without
+// a hash, and before protocol version 6 is finalized. An offer has only IsConfirmed.
+type Provenance struct {
+	// IsConfirmed says that a majority has had the hash of the replica that took the snapshot, at a check that covers it.
+	IsConfirmed bool
+	// IsUnconfirmedCopy says that the state is, or derives from, another replica's snapshot that lacked IsConfirmed.
+	IsUnconfirmedCopy bool
+	// FollowsDivergence says that the replica received the snapshot after HardState.Diverged was set, and never restores it.
+	FollowsDivergence bool
 }
 
 // HasState reports whether s exists, and a state machine can be restored from it.
