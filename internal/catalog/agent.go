@@ -201,6 +201,7 @@ func (a *Agent) observeHost(host loop.HostSummary) {
 	previous := a.host
 	a.host = host
 	if host.IsProtocol6Finalized {
+		a.registry.finalizeProtocol6() // a frame may have brought it
 		a.registry.isProtocol6Finalized.Store(true)
 	}
 	if host.HasDiskFault != previous.HasDiskFault {

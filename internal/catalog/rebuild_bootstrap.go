@@ -82,8 +82,8 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 		a.send(from, &message{IsNotice: true}) // which names the later catalog
 		return
 	}
-	if received.FinalizesUpgrade && a.registry.GetMinProtocolVersion() < protocol6Rules {
-		a.registry.update(func(content *registryContent) { content.MinProtocolVersion = protocol6Rules })
+	if received.FinalizesUpgrade {
+		a.registry.finalizeProtocol6()
 	}
 	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
 		*f = bootstrapHost{request: *received}

@@ -10,6 +10,13 @@ import (
 // IsProtocol6Finalized reports whether this host has durably stored that the cluster refuses protocol version 5.
 func (r *Registry) IsProtocol6Finalized() bool { return r.isProtocol6Finalized.Load() }
 
+// finalizeProtocol6 raises the minimum protocol version to 6. Only the agent calls it.
+func (r *Registry) finalizeProtocol6() {
+	if r.GetMinProtocolVersion() < protocol6Rules {
+		r.update(func(content *registryContent) { content.MinProtocolVersion = protocol6Rules })
+	}
+}
+
 // CheckPeerRelease refuses a peer of the previous release, which has sent data in a handshake, if this host's directory
 // has not finalized protocol version 5. This host would finalize it, and so exclude any peer that still speaks version 4.
 func (r *Registry) CheckPeerRelease(host wire.HostID, data []byte) error {

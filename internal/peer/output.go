@@ -52,7 +52,8 @@ func (t *Table) RequestHeartbeat(p *Peer) {
 // peers. Their data is valid until the next message to any peer. If holdsData is set, the data lane has no frame.
 func (t *Table) AppendFrames(frames []Frame, p *Peer, info wire.FrameInfo, holdsData bool) []Frame {
 	info.Boot = t.boot
-	info.SpeaksProtocol6, info.RequiresProtocol6 = true, t.environment.SpeaksProtocol6(p.Link)
+	info.IsProtocol6Finalized = t.identity.state.IsProtocol6Finalized
+	info.SpeaksProtocol6, info.RequiresProtocol6 = true, info.IsProtocol6Finalized || t.environment.SpeaksProtocol6(p.Link)
 	info.Incarnation = t.GetIncarnation()
 	info.Watermark = t.getWatermark(p)
 	info.Echo = p.state.FindEcho(p.directory)

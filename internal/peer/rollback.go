@@ -226,6 +226,10 @@ func (t *Table) getWatermark(p *Peer) wire.Watermark {
 
 // RecordPeerState keeps the latest watermark and application version of a peer.
 func (t *Table) RecordPeerState(p *Peer, info *wire.FrameInfo) {
+	// The finalization is stored no later than a tagged field of the frame, so no peer with version 5 is sent that field.
+	if own := &t.identity; info.IsProtocol6Finalized && !own.state.IsProtocol6Finalized {
+		own.state.IsProtocol6Finalized, own.isRegistryDirty = true, true
+	}
 	if p.state.AppVersion != info.AppVersion {
 		p.state.AppVersion = info.AppVersion
 		t.markStateDirty(p)

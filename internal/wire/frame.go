@@ -6,6 +6,10 @@ import "encoding/binary"
 // With FrameInfo.RequiresProtocol6, that length has two bytes, and a zero byte follows it.
 // The FrameInfo comes last so that the sender can encode messages in place before it knows the host's final state.
 
+// finalizedLengthBit, in the two bytes of that length, encodes FrameInfo.IsProtocol6Finalized. Nearly every frame has
+// that flag, so it is no tagged field.
+const finalizedLengthBit = 1 << 15
+
 // FrameInfo describes the host that sent a frame.
 type FrameInfo struct {
 	Boot     BootID
@@ -36,8 +40,10 @@ type FrameInfo struct {
 	// SpeaksProtocol6 describes the sender. RequiresProtocol6, which implies it, says that the frame may have tagged
 	// fields or messages that protocol version 5 lacks.
 	SpeaksProtocol6, RequiresProtocol6 bool
-	Report                             HostReport
-	Timing                             Timing
+	// IsProtocol6Finalized is the sender's HostState.IsProtocol6Finalized. It is encoded only with RequiresProtocol6.
+	IsProtocol6Finalized bool
+	Report               HostReport
+	Timing               Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.
@@ -55,7 +61,11 @@ func FinishFrame(messages []byte, info *FrameInfo) []byte {
 	frame = info.Timing.appendTo(info.Report.appendTo(AppendBool(frame, info.DiskFull)))
 	frame = info.RetiredDirectories.appendTo(info.EchoDirectory.appendTo(info.Directory.appendTo(frame)))
 	if info.RequiresProtocol6 {
-		return append(binary.LittleEndian.AppendUint16(frame, uint16(len(frame)-len(messages))), 0)
+		length := uint16(len(frame) - len(messages))
+		if info.IsProtocol6Finalized {
+			length |= finalizedLengthBit
+		}
+		return append(binary.LittleEndian.AppendUint16(frame, length), 0)
 	}
 	if info.SpeaksProtocol6 { // protocol version 5 ignores what follows a complete list of retired directories
 		frame = AppendBool(info.RetiredDirectories.appendPadding(frame), true)
@@ -83,7 +93,8 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	start, end := -1, len(frame)-1
 	if info.RequiresProtocol6 {
 		end -= 2
-		start = end - int(binary.LittleEndian.Uint16(frame[end:]))
+		length := binary.LittleEndian.Uint16(frame[end:])
+		start, info.IsProtocol6Finalized = end-int(length&^finalizedLengthBit), length&finalizedLengthBit != 0
 	} else if end >= 0 {
 		start = end - int(frame[end])
 	}

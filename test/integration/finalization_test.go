@@ -77,3 +77,17 @@ func TestOfflineFinalizationSpreadsToTheCluster(t *testing.T) {
 		c.expectFinalization(true)
 	})
 }
+
+// Otherwise a host could store a tagged entry, become the leader, and send that entry to the previous release.
+func TestHostLearnsOfTheFinalizationFromAPeerWithoutTheCatalog(t *testing.T) {
+	runUnfinalizedCluster(t, func(c *directoryCluster) {
+		c.stopHosts(listHosts(2, 5)...)
+		c.checkError(storage.FinalizeUpgrade(hostcore.NewLogOptions(c.disks[2], c.getDataDir(2))))
+		c.startHosts(2)
+		c.waitWithin(recoveryBound, "host 1 has format version 3", func() bool { return c.readMetadata(1)[len("termraft")] == 3 })
+		c.wipeHosts(2)
+		c.startHosts(listHosts(2, 5)...)
+		c.waitForVoters(c.hostIDs...)
+		c.expectFinalization(true)
+	})
+}

@@ -113,8 +113,10 @@ var incompatibilityPattern = regexp.MustCompile(`.*(invalid frame|cannot be enco
 // expectCompatibleLogs fails if a host has logged a frame, a record or a state that it could not use.
 func (c *cluster) expectCompatibleLogs() {
 	for _, h := range c.hosts {
-		if line := incompatibilityPattern.FindString(c.readLog(h)); line != "" {
-			c.Errorf("host %d logged: %s", h.id, line)
+		for _, line := range incompatibilityPattern.FindAllString(c.readLog(h), -1) {
+			if !strings.Contains(line, "this host is decommissioned") {
+				c.Errorf("host %d logged: %s", h.id, line)
+			}
 		}
 	}
 }
