@@ -8,6 +8,9 @@ import (
 
 func TestGroupsShareOneBatchAndOneReportOfEachKind(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.waitForSuccess(s.proposeOnAllGroups()...) // the first record after a transfer may still pass through its replica
+		s.waitForHeartbeats()
+		earlierCount := s.getBypassedCount()
 		held := s.holdMessages(wire.KindAppend, 1, 2)
 		calls := s.proposeOnAllGroups()
 		frames := s.waitForFrames(held).frames
@@ -15,7 +18,8 @@ func TestGroupsShareOneBatchAndOneReportOfEachKind(t *testing.T) {
 		s.releaseFrames(held)
 		s.waitForSuccess(calls...)
 		s.runFor(commitDelay)
-		s.require(s.getBypassedCount() == 4, "%d records bypass their replicas, expected 4", s.getBypassedCount())
+		bypassedCount := s.getBypassedCount() - earlierCount
+		s.require(bypassedCount == 4, "%d records bypass their replicas, expected 4", bypassedCount)
 		s.waitForSuccess(s.submitRead(2), s.getReplica(3).propose(0))
 	})
 }
