@@ -161,12 +161,17 @@ func (g *groupModel) generateChange(random *rand.Rand, id wire.GroupID, batch *B
 	case choice < 24 && g.commitIndex > g.snapshot.Position.Index:
 		g.generateSnapshot(random, g.getPosition(g.commitIndex))
 		batch.PutSnapshot(id, g.snapshot, g.payload, false)
+		g.recordSoleVoterState() // damage can take the next record alone
 		base := g.getPosition(g.commitIndex - min(random.Uint64N(4), g.commitIndex-g.base.Index))
 		g.base, g.entries = base, g.entries[base.Index-g.base.Index:]
 		batch.Compact(id, base)
 	default:
 		g.generateEntries(random, id, batch)
 	}
+	g.recordSoleVoterState()
+}
+
+func (g *groupModel) recordSoleVoterState() {
 	if g.soleVoterStates != nil {
 		*g.soleVoterStates = append(*g.soleVoterStates, *g)
 	}
