@@ -93,7 +93,7 @@ func TestTruncatedExtensionOfASegmentIsReported(t *testing.T) {
 	requireLastIndexOrLoss(t, host, 3)
 }
 
-func TestDamageToTheLastFrameIsReportedAfterAKill(t *testing.T) {
+func TestDamageToTheLastFrameIsRestoredOrReportedAfterAKill(t *testing.T) {
 	for lastIndex := uint64(2); lastIndex < 2+sealSlotCount; lastIndex++ {
 		memory := newTestMemory()
 		options := newTestOptions(memory, newRandom(1))
@@ -103,6 +103,8 @@ func TestDamageToTheLastFrameIsReportedAfterAKill(t *testing.T) {
 		}
 		memory.CloseAll()
 		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		requireEntriesWithoutLoss(t, memory.Clone(), lastIndex)
+		require.NoError(t, memory.Remove(copyPath))
 		requireLoss(t, options, wire.LossDamaged)
 	}
 }

@@ -31,6 +31,22 @@ func (m progressMarker) formatName() string {
 	return fmt.Sprintf("%s%016x-%016x", markerPrefix, m.frameNumber, m.segmentNumber)
 }
 
+func (h *frameHeader) getMarker() progressMarker {
+	return progressMarker{frameNumber: h.number, segmentNumber: h.segmentNumber}
+}
+
+// isBefore reports whether other names a later frame, or a later write of the same frame.
+func (m progressMarker) isBefore(other progressMarker) bool {
+	return m.frameNumber < other.frameNumber || m.frameNumber == other.frameNumber && m.segmentNumber < other.segmentNumber
+}
+
+func selectLaterMarker(first, second progressMarker) progressMarker {
+	if first.isBefore(second) {
+		return second
+	}
+	return first
+}
+
 // parseNumber returns zero for invalid text. Callers verify a name by formatting it again.
 func parseNumber(text string, base int) uint64 {
 	number, err := strconv.ParseUint(text, base, 63)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -14,8 +15,8 @@ import (
 )
 
 // After a power loss, a damaged last frame without a durable seal looks like a torn one. Syncing the seal would double the
-// latency of a write, so a copy of the frame goes to a second file instead, concurrently with the frame. Recovery takes an
-// invalid last frame from its copy, which is correct for a torn frame too. See journal/bug-damage-that-resembles-a-torn-tail.md.
+// latency of a write, so a copy of the frame goes to a second file instead, concurrently with the frame. Recovery takes the
+// invalid last frames from their copies, which is correct for a torn frame too. See journal/bug-damage-that-resembles-a-torn-tail.md.
 const (
 	copyFileName = "frame-copies"
 	// A frame above maxCopyBytes syncs its seal instead, so that large entries are written once.
@@ -170,9 +171,8 @@ func (f *frame) hasValidRecords() bool {
 	return len(body) == 0
 }
 
-// findCopy returns the latest copy that can replace last as the end of the log, or a zero frame, and the highest frame
-// number of any copy. An unreadable copy counts as an invalid one.
-func (r *recovery) findCopy(last *frameHeader) (latest frame, maxFrameNumber uint64, err error) {
+// readCopies returns the valid copies, and the highest frame number of any copy. An unreadable copy counts as an invalid one.
+func (r *recovery) readCopies() (copies []frame, maxFrameNumber uint64, err error) {
 	path, handles := r.directory.joinPath(copyFileName), &handleCache{openFile: r.directory.fs.OpenReadOnly}
 	info, err := r.directory.fs.Stat(path)
 	r.copyFile = &segmentFile{
@@ -183,10 +183,9 @@ func (r *recovery) findCopy(last *frameHeader) (latest frame, maxFrameNumber uin
 	scanner.selectFile(r.copyFile)
 	for hasNext := err == nil; hasNext; {
 		var next frame
-		next, hasNext, err = scanner.readFrame(0)
-		if hasNext && next.canReplace(last) && next.segmentNumber > latest.segmentNumber && next.hasValidRecords() {
-			next.body = append(latest.body[:0], next.body...)
-			latest = next
+		if next, hasNext, err = scanner.readFrame(0); hasNext && next.hasValidRecords() {
+			next.body = slices.Clone(next.body)
+			copies = append(copies, next)
 		}
 	}
 	// A later write must outrank the copy of a failed one.
@@ -194,28 +193,49 @@ func (r *recovery) findCopy(last *frameHeader) (latest frame, maxFrameNumber uin
 	if vfs.IsDataLoss(err) {
 		err = nil
 	}
-	return latest, scanner.maxFrameNumber, err
+	return copies, scanner.maxFrameNumber, err
 }
 
-// addCopiedFrame ends r.segments with one that consists of the copy of an invalid frame after last. A frame that a seal, a
-// later copy or the progress marker proves durable is not taken from its copy: its damage is reported, like any other.
-func (r *recovery) addCopiedFrame(last *frameHeader, sealed *progressMarker) error {
+// selectCopyChain returns the consecutive copies that can replace last as the end of the log, each the latest write of its frame.
+func selectCopyChain(copies []frame, last frameHeader) (chain []frame) {
+	for {
+		var latest frame
+		for _, next := range copies {
+			if next.canReplace(&last) && next.segmentNumber > latest.segmentNumber {
+				latest = next
+			}
+		}
+		if latest.number == 0 {
+			return chain
+		}
+		chain, last = append(chain, latest), latest.frameHeader
+	}
+}
+
+// addCopiedFrames ends r.segments with one for each copy of an invalid frame after last. It takes the copies only if they
+// reach the latest write that may have been acknowledged. Otherwise the damage is reported, like any other.
+func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) error {
 	if len(r.listing.markers) != 1 { // as in readSealedFrame
 		return nil
 	}
-	copied, maxFrameNumber, err := r.findCopy(last)
+	copies, maxFrameNumber, err := r.readCopies()
 	if maxFrameNumber > sealed.frameNumber+1 {
 		*sealed = progressMarker{frameNumber: maxFrameNumber - 1}
 	}
-	if copied.number == sealed.frameNumber && copied.number < maxFrameNumber {
-		sealed.segmentNumber = max(sealed.segmentNumber, copied.segmentNumber)
+	chain := selectCopyChain(copies, last)
+	if err != nil || len(chain) == 0 {
+		return err
 	}
-	isSealed := copied.number < sealed.frameNumber || copied.number == sealed.frameNumber && copied.segmentNumber <= sealed.segmentNumber
-	if err == nil && !isSealed && copied.number > r.listing.getOldestMarker().frameNumber {
-		r.copiedFrame = &copied
-		r.addSegment(&segment{file: r.copyFile, number: copied.segmentNumber, firstFrame: copied.number})
+	end := chain[len(chain)-1].getMarker()
+	if end.frameNumber < maxFrameNumber { // the later copy proves this one durable
+		*sealed = selectLaterMarker(*sealed, end)
+	} else if !end.isBefore(selectLaterMarker(*sealed, r.listing.getOldestMarker())) {
+		r.copiedFrames = chain
+		for _, copied := range chain {
+			r.addSegment(&segment{file: r.copyFile, number: copied.segmentNumber, firstFrame: copied.number})
+		}
 	}
-	return err
+	return nil
 }
 
 // adoptCopyFile makes the copies durable and preserves their seed, or removes them if recovery ignores them.

@@ -182,17 +182,69 @@ func TestDeletedCopyFileIsCreatedAgain(t *testing.T) {
 	requireEntriesWithoutLoss(t, memory, 3)
 }
 
-func TestDamageToTheLastTwoFramesIsReportedAfterAPowerLoss(t *testing.T) {
-	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
-		memory := newTestMemory()
-		log, _ := openTestLog(t, newTestOptions(memory, random))
-		for index := range uint64(2) {
-			require.NoError(t, writeBusyEntry(log, index+1))
-			locateLastFrame(log).applyDamage(t, memory, random)
-		}
+func TestLastTwoFramesAreRestoredThroughAPowerLossAtEveryStep(t *testing.T) {
+	random, original := newRandom(1), newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(original, random))
+	require.NoError(t, writeBusyEntry(log, 1))
+	for lastIndex := uint64(2); lastIndex < 20; lastIndex++ { // one of these frames starts a segment
+		previous := locateLastFrame(log)
+		require.NoError(t, writeBusyEntry(log, lastIndex))
+		memory := original.Clone()
 		memory.Crash(nil)
-		requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
+		previous.applyDamage(t, memory, random)
+		locateLastFrame(log).applyDamage(t, memory, random)
+		requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			requireEntriesWithoutLoss(t, crashed, lastIndex)
+			return nil
+		}), lastIndex)
+		memory.Crash(nil)
+		require.NoError(t, memory.Remove(copyPath))
+		requireEntriesWithoutLoss(t, memory, lastIndex)
+	}
+}
+
+func TestDamageToTheLastTwoFramesAndToOneCopyIsReportedAfterAPowerLoss(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		for damagedCopyIndex := range uint64(2) {
+			memory := newTestMemory()
+			log, _ := openTestLog(t, newTestOptions(memory, random))
+			for index := range uint64(2) {
+				require.NoError(t, writeBusyEntry(log, index+1))
+				locateLastFrame(log).applyDamage(t, memory, random)
+				if index == damagedCopyIndex {
+					require.NoError(t, memory.FlipBit(copyPath, (log.copies.lastCopy.start+frameHeaderBytes)*8))
+				}
+			}
+			memory.Crash(nil)
+			requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
+		}
 	})
+}
+
+// The write fails at its seal, so its frame is valid. Adopt moves the seal of the retry to the progress marker.
+func TestDamagedRetryThatOnlyTheMarkerCoversIsNotReplacedByTheFailedWrite(t *testing.T) {
+	memory, isFailing := newTestMemory(), false
+	log, _ := openTestLog(t, newSealFaultOptions(memory, func(vfs.Operation) error {
+		if isFailing {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	require.NoError(t, writeBusyEntry(log, 1))
+	isFailing = true
+	if err := writeEntryOfSize(log, 2, 300); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Write returned %v, expected EIO", err)
+	}
+	isFailing = false
+	require.NoError(t, writeBusyEntry(log, 2))
+	flipBitOfLastRecord(t, memory, log, busyGroupID)
+	memory.CloseAll()
+	require.NoError(t, Adopt(memory, testDirectory))
+	requireEntriesWithoutLoss(t, memory.Clone(), 2)
+	require.NoError(t, memory.Remove(copyPath))
+	requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
 }
 
 func TestCopyFileIsBoundedAndShrinks(t *testing.T) {

@@ -267,7 +267,7 @@ func (l *Log) checkListedFiles() error {
 // advanceMarker durably renames the progress marker after the last frame.
 func (l *Log) advanceMarker() error {
 	l.mutex.Lock()
-	marker := progressMarker{frameNumber: l.lastFrame.number, segmentNumber: l.lastFrame.segmentNumber}
+	marker := l.lastFrame.getMarker()
 	l.schedule.markedFrame = marker.frameNumber
 	l.mutex.Unlock()
 	if marker == l.marker {

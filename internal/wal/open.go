@@ -137,7 +137,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 			l.metadata.loss = wire.LossDamaged
 		}
 	}
-	if r.copiedFrame != nil { // a start after a crash needs the copy, until the frame has been written again
+	if len(r.copiedFrames) > 0 { // a start after a crash needs the copy, until the frame has been written again
 		l.metadata.copySeed = r.metadata.getCopySeed()
 	}
 	l.allowsFields = l.metadata.version == formatVersion
@@ -193,40 +193,61 @@ func (l *Log) resumeLog(r *recovery) error {
 		}
 	}
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
-	originalOrdinal := l.index.getNewestOrdinal()
-	if r.copiedFrame != nil {
-		l.index.segments = slices.Clone(l.index.segments[:len(l.index.segments)-1])
+	lastFrames := r.copiedFrames
+	if len(lastFrames) == 0 {
+		lastFrames = []frame{r.lastFrame}
 	}
+	originalOrdinal := l.index.getNewestOrdinal()
+	l.index.segments = slices.Clone(l.index.segments[:len(l.index.segments)-len(r.copiedFrames)])
 	l.writtenBytes = l.countUsedBytes()
 	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
-	if l.marker == (progressMarker{frameNumber: r.lastFrame.number, segmentNumber: r.lastFrame.segmentNumber}) {
+	if l.marker == r.lastFrame.getMarker() {
 		// The marker proves this copy of the last frame durable. Otherwise each start without a write would add a file.
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if r.copiedFrame == nil && l.lacksSpaceToCopy(&r.lastFrame) {
+	if len(r.copiedFrames) == 0 && l.lacksSpaceToCopy(&r.lastFrame) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
 		return l.rewriteInPlace(&r.lastFrame)
 	}
 
-	header := r.lastFrame.frameHeader
-	if header.number == 0 {
-		header = frameHeader{number: 1, oldestFrame: 1}
+	var err error
+	if len(lastFrames) == 1 {
+		err = l.rewriteFrames(lastFrames)
+	} else { // the first one alone would have a new checksum, which the copy of the second does not continue
+		err = l.writeToUnlistedFiles(func() error { return l.rewriteFrames(lastFrames) })
 	}
-	l.frameBuffer = append(make([]byte, frameHeaderBytes), r.lastFrame.body...)
-	written, err := l.writeFrame(header)
 	if err != nil {
 		return err
 	}
-	l.commitFrame(&written)
 	l.spares = append(otherFiles, l.spares...)
 	l.index.installGroups(r.groups, func(stored location) location {
-		if stored.ordinal == originalOrdinal && int64(stored.offset) > r.lastFrame.offset {
-			stored.ordinal, stored.offset = l.index.getNewestOrdinal(), stored.offset-uint32(r.lastFrame.offset)
+		if i := len(lastFrames) - 1 - int(originalOrdinal-stored.ordinal); i >= 0 && int64(stored.offset) > lastFrames[i].offset {
+			stored.ordinal += l.index.getNewestOrdinal() - originalOrdinal
+			stored.offset -= uint32(lastFrames[i].offset)
 		}
 		return stored
 	})
+	return nil
+}
+
+// rewriteFrames writes consecutive frames again, each as the first of a new segment.
+func (l *Log) rewriteFrames(frames []frame) error {
+	for i, original := range frames {
+		header := original.frameHeader
+		if header.number == 0 {
+			header = frameHeader{number: 1, oldestFrame: 1}
+		} else if i > 0 {
+			header.precedingChecksum = l.lastFrame.bodyChecksum
+		}
+		l.writeOffset, l.frameBuffer = 0, append(make([]byte, frameHeaderBytes), original.body...)
+		written, err := l.writeFrame(header)
+		if err != nil {
+			return err
+		}
+		l.commitFrame(&written)
+	}
 	return nil
 }
 

@@ -14,14 +14,14 @@ import (
 
 // recovery reads a data directory without changing it.
 type recovery struct {
-	directory   directory
-	listing     directoryListing
-	metadata    metadata
-	hasMetadata bool // the metadata file is valid
-	files       []*segmentFile
-	scanner     frameScanner
-	copyFile    *segmentFile // set by findCopy
-	copiedFrame *frame       // if set, the only frame of the last segment, whose file is copyFile
+	directory    directory
+	listing      directoryListing
+	metadata     metadata
+	hasMetadata  bool // the metadata file is valid
+	files        []*segmentFile
+	scanner      frameScanner
+	copyFile     *segmentFile // set by findCopy
+	copiedFrames []frame      // consecutive; each is the only frame of one of the last segments, whose file is copyFile
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
@@ -96,15 +96,15 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	if err := r.replaySegments(&sealed); err != nil {
 		return err
 	}
-	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
-	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, r.listing.getOldestMarker().frameNumber)
 	if r.detectedLoss == wire.LossCopied && sealed.frameNumber > r.scanner.maxFrameNumber {
 		sealed, r.isIncompleteCopy = progressMarker{}, true // a running host's seal may have been copied after its segments
 	}
+	sealed = selectLaterMarker(sealed, r.listing.getOldestMarker())
 	if r.lastFrame.number == sealed.frameNumber && r.lastFrame.segmentNumber < sealed.segmentNumber {
 		r.reportLoss(wire.LossDamaged, "only a superseded write of frame %d is valid", sealed.frameNumber)
 	}
-	durableFrame = max(durableFrame, sealed.frameNumber)
+	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
+	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, sealed.frameNumber)
 	if r.lastFrame.number < durableFrame {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
 			durableFrame, r.lastFrame.number)
@@ -258,7 +258,7 @@ func (r *recovery) findFirstFrame(file *segmentFile) (first frameHeader, found b
 // visitFrames calls visit for each valid frame of r.segments[position] that is not superseded.
 func (r *recovery) visitFrames(position int, visit func(frame) error) error {
 	if r.segments[position].file == r.copyFile {
-		return visit(*r.copiedFrame)
+		return visit(r.copiedFrames[r.segments[position].firstFrame-r.copiedFrames[0].number])
 	}
 	lastNumber := uint64(math.MaxUint64)
 	if position+1 < len(r.segments) {
@@ -294,10 +294,10 @@ func (r *recovery) replaySegments(sealed *progressMarker) error {
 		return nil
 	})
 	if err == nil {
-		err = r.addCopiedFrame(&last.frameHeader, sealed)
+		err = r.addCopiedFrames(last.frameHeader, sealed)
 	}
-	if r.copiedFrame != nil {
-		last = *r.copiedFrame
+	if count := len(r.copiedFrames); count > 0 {
+		last = r.copiedFrames[count-1]
 	}
 	start := r.findSegmentOf(last.oldestFrame)
 	if count := len(r.segments) - start; count > maxSegmentCount {

@@ -124,6 +124,7 @@ func TestSoleVoterKeepsItsEntriesInADamagedLastFrame(t *testing.T) {
 			f.writeCommand()
 		}
 		f.writeCommandAfterDamage()
+		require.NoError(t, f.memory.Remove(copyPath), f.memory.SyncDirectory(testDirectory))
 		f.requireCommandsFrom(2)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -156,6 +155,7 @@ func checkAdoptDoesNotHideDamageToTheLastFrame(t *testing.T, writeEntry entryWri
 		original.CloseAll()
 		memory := original.CloneWithNewIdentity()
 		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		require.NoError(t, memory.Remove(copyPath), memory.SyncDirectory(testDirectory))
 		options := newTestOptions(memory, newRandom(1))
 		if opensFirst {
 			requireLoss(t, options, wire.LossDamaged)
@@ -205,12 +205,13 @@ func checkSealFromBeforeARollbackIsNoLoss(t *testing.T, writeEntry entryWriter) 
 }
 
 func TestSealedFrameIsSalvagedFromItsCopy(t *testing.T) {
-	knownissue.ExpectFailure(t, "read entries 2 to 2", func(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
 		memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+		if isClosed { // the progress marker covers the frame too
+			require.NoError(t, log.Close())
+		}
 		memory.CloseAll()
 		flipBitOfLastRecord(t, memory, log, busyGroupID)
-		log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
-		require.NoError(t, checkEntry(log, busyGroupID, 1))
-		require.NoError(t, checkEntry(log, busyGroupID, 2))
-	})
+		requireEntriesWithoutLoss(t, memory, 2)
+	}
 }
