@@ -4,21 +4,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // isDamage reports whether err says that stored data is lost or wrong.
 func isDamage(err error) bool {
-	causes := []error{errMissingBatch, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine, fs.ErrNotExist, syscall.EIO}
-	return err != nil && (pebble.IsCorruptionError(err) ||
+	causes := []error{errMissingBatch, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine}
+	return err != nil && (pebble.IsCorruptionError(err) || vfs.IsDataLoss(err) ||
 		slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
 		strings.Contains(err.Error(), "object size mismatch")) // Pebble has no error value for a truncated table
 }

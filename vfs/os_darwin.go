@@ -5,6 +5,9 @@ import "golang.org/x/sys/unix"
 // canCopyBirthTime is true because setattrlist sets a birth time, and the system's copy tools use it.
 const canCopyBirthTime = true
 
+// errCorruptMetadata is EIO because macOS has no EUCLEAN.
+const errCorruptMetadata = unix.EIO
+
 // osFile inherits Sync from os.File, which issues F_FULLFSYNC on macOS.
 
 func (osFS) Stat(path string) (FileInfo, error) {
@@ -18,6 +21,7 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		Identity:         Identity{Inode: status.Ino, BirthTime: status.Btim.Nano()},
 		ModificationTime: status.Mtim.Nano(),
 		IsDirectory:      status.Mode&unix.S_IFMT == unix.S_IFDIR,
+		IsSparse:         status.Blocks*statBlockBytes < status.Size,
 	}, nil
 }
 

@@ -11,6 +11,8 @@ import (
 // canCopyBirthTime is false because Linux has no call that sets a birth time.
 const canCopyBirthTime = false
 
+const errCorruptMetadata = unix.EUCLEAN
+
 func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
 
 func (f osFile) allocateRange(offset, byteCount int64) error {
@@ -52,6 +54,7 @@ func (osFS) Stat(path string) (FileInfo, error) {
 		Identity:         Identity{Inode: status.Ino},
 		ModificationTime: convertTimestamp(status.Mtime),
 		IsDirectory:      status.Mode&unix.S_IFMT == unix.S_IFDIR,
+		IsSparse:         status.Blocks*statBlockBytes < status.Size,
 	}
 	if status.Mask&unix.STATX_BTIME != 0 {
 		info.Identity.BirthTime = convertTimestamp(status.Btime)

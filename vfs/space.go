@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// statBlockBytes is the unit of the block count of a file.
+const statBlockBytes = 512
+
 // Space describes a volume.
 type Space struct {
 	// FreeBytes is what an unprivileged process can still allocate, out of CapacityBytes.

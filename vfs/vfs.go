@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -59,11 +60,16 @@ type FileInfo struct {
 	Identity         Identity
 	ModificationTime int64 // nanoseconds on OS, a counter on Memory; meaningful only in a test for equality
 	IsDirectory      bool
+	// IsSparse says that the file occupies less disk space than Size. An FS that cannot tell leaves it unset.
+	IsSparse bool
 }
 
 // IsDataLoss reports whether an error from opening or reading a file means that the data is gone. A bad sector gives
-// EIO, and so does a failed checksum of the filesystem's own.
-func IsDataLoss(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) }
+// EIO. Damaged metadata gives EBADMSG or EUCLEAN on ext4, XFS and f2fs.
+func IsDataLoss(err error) bool {
+	causes := []error{fs.ErrNotExist, syscall.EIO, syscall.EBADMSG, errCorruptMetadata}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
 
 // SyncFile makes the content of the existing file at path durable. It opens the file for writing.
 func SyncFile(filesystem FS, path string) error {

@@ -22,6 +22,9 @@ type File struct {
 	path string
 	// semaphore is held during I/O, where waiting for a sync.Mutex would stop the clock of testing/synctest.
 	semaphore chan struct{}
+	// isAllocated says that the size of the file is known to be disk space. It is checked only once, because a file of
+	// zeros always looks sparse under compression.
+	isAllocated bool
 }
 
 // New returns the reserve of directory, which the caller has locked. It does no I/O.
@@ -74,10 +77,14 @@ func (f *File) resizeFile(computeSize func(size int64) int64) (oldSize, newSize 
 	openFile := f.fs.Open
 	info, err := f.fs.Stat(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		openFile = f.fs.Create
-	} else if err != nil {
+		openFile, err = f.fs.Create, nil
+	} else if info.IsSparse && !f.isAllocated { // a copy of the directory may have the size without the blocks
+		openFile, info, err = f.fs.Create, vfs.FileInfo{}, f.fs.Remove(f.path)
+	}
+	if err != nil {
 		return 0, 0, err
 	}
+	f.isAllocated = true
 	oldSize = info.Size
 	newSize = computeSize(oldSize)
 	if newSize == oldSize {

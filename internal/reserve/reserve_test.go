@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -35,8 +36,19 @@ func TestWriteOnAFullVolumeTakesOnlyWhatItNeedsAndMayUse(t *testing.T) {
 }
 
 func TestReserveOccupiesBlocksOfARealVolume(t *testing.T) {
-	const reserveBytes = 1 << 20
+	checkReserveOccupiesBlocks(t, t.TempDir())
+}
+
+func TestSparseCopyOfTheReserveIsAllocatedAgain(t *testing.T) {
 	directory := t.TempDir()
+	file, err := vfs.OS().Create(New(vfs.OS(), directory).path)
+	require.NoError(t, err)
+	require.NoError(t, file.Truncate(1<<20), file.Close())
+	checkReserveOccupiesBlocks(t, directory)
+}
+
+func checkReserveOccupiesBlocks(t *testing.T, directory string) {
+	const reserveBytes = 1 << 20
 	space, err := vfs.MeasureSpace(vfs.OS(), directory)
 	if err != nil || space.FreeBytes > space.CapacityBytes {
 		t.Fatalf("MeasureSpace returned %+v and %v", space, err)

@@ -11,6 +11,14 @@ import (
 )
 
 func TestBadSectorInLeaderSnapshotIsRepaired(t *testing.T) {
+	checkUnreadableSnapshotIsRepaired(t, syscall.EIO, func(c *fixture) {
+		c.WipeHost(3)
+		c.expectSameState(3)
+	})
+}
+
+// checkUnreadableSnapshotIsRepaired calls expectRepair while each read of the snapshot file of host 1 fails with readErr.
+func checkUnreadableSnapshotIsRepaired(t *testing.T, readErr error, expectRepair func(*fixture)) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		leader := c.setLeader(1)
 		_, err := leader.Propose(t.Context(), newPaddingCommand(1<<20))
@@ -22,12 +30,11 @@ func TestBadSectorInLeaderSnapshotIsRepaired(t *testing.T) {
 		c.SetDiskHook(1, func(operation vfs.Operation, path string) error {
 			if operation == vfs.OperationRead && strings.Contains(path, "snapshot-") &&
 				(badPath.CompareAndSwap(nil, path) || badPath.Load() == path) {
-				return syscall.EIO
+				return readErr
 			}
 			return nil
 		})
-		c.WipeHost(3)
-		c.expectSameState(3)
+		expectRepair(c)
 		expectTrue(t, badPath.Load() != nil, "the snapshot file was never read")
 	})
 }
