@@ -1,4 +1,7 @@
-//go:build linux && (amd64 || arm64)
+//go:build linux && (amd64 || arm64) && !go1.27
+
+// This file calls into the runtime, and is built only with the Go versions whose source has been checked for that. With any
+// other, synchronousOSFile inherits WriteAt from os.File. See journal/blocking-write.md.
 
 package vfs
 
