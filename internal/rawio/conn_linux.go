@@ -1,5 +1,3 @@
-//go:build !race
-
 package rawio
 
 import (
@@ -47,13 +45,17 @@ func Wrap(original net.Conn) net.Conn {
 
 func (c *conn) Read(output []byte) (int, error) {
 	size, err := c.read.run(c.socket.Read, "read", output)
+	annotateRead(output[:size])
 	if size == 0 && err == nil && len(output) > 0 {
 		return 0, io.EOF
 	}
 	return size, err
 }
 
-func (c *conn) Write(data []byte) (int, error) { return c.write.run(c.socket.Write, "write", data) }
+func (c *conn) Write(data []byte) (int, error) {
+	annotateWrite(data)
+	return c.write.run(c.socket.Write, "write", data)
+}
 
 func (t *transfer) run(poll func(func(uintptr) bool) error, name string, data []byte) (int, error) {
 	if len(data) == 0 {

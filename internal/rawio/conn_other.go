@@ -1,8 +1,8 @@
-//go:build !linux || race
+//go:build !linux
 
 package rawio
 
 import "net"
 
-// Wrap returns conn. The race detector learns only from ordinary system calls that a write precedes its read.
+// Wrap returns conn.
 func Wrap(conn net.Conn) net.Conn { return conn }

@@ -1,0 +1,7 @@
+//go:build !race
+
+package rawio
+
+func annotateWrite([]byte) {}
+
+func annotateRead([]byte) {}
