@@ -83,6 +83,9 @@ spec:
             - name: TERMRAFT_SERVE_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
             - name: NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
@@ -93,7 +96,7 @@ spec:
                 2=termraft-2.termraft-hosts.$(NAMESPACE).svc:7301
                 3=termraft-3.termraft-hosts.$(NAMESPACE).svc:7301
             - name: TERMRAFT_SERVE_ADVERTISE_ADDRESS
-              value: termraft-$(TERMRAFT_SERVE_ID).termraft-hosts.$(NAMESPACE).svc:7301
+              value: $(POD_NAME).termraft-hosts.$(NAMESPACE).svc:7301
             - {name: TERMRAFT_SERVE_CLUSTER_ID, value: production}
             - {name: TERMRAFT_SERVE_GROUPS, value: "30"}
             - {name: TERMRAFT_SERVE_DATA_DIR, value: /var/lib/termraft/data}
