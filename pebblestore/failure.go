@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -101,10 +102,16 @@ func (f watchedFile) checkResult(err error) error {
 	return err
 }
 
-// Write implements io.Writer.
+// writeBuffers holds the copies that Write passes on.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write implements io.Writer. Each attempt gets a copy of data, because a pebblevfs.File may modify its argument.
 func (f watchedFile) Write(data []byte) (totalCount int, err error) {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
 	err = f.runWrite(func() error {
-		count, err := f.File.Write(data[totalCount:])
+		*buffer = append((*buffer)[:0], data[totalCount:]...)
+		count, err := f.File.Write(*buffer)
 		totalCount += count
 		return err
 	})
