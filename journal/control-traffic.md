@@ -79,6 +79,20 @@ Now a host withdraws its report from its previous server, and the leader does no
 `TestNoHostIsProbedOnceARestartHasEnded` has the default timeout and 300 hosts. In the 30 s from 10 s after the restart, the busiest host had 89 dials and 110 messages
 before, and 39 to 41 and 46 to 48 after. With 1,100 hosts it has 42 and 51. The two changes were not measured apart.
 
+## Connections after a rack returns
+
+On 1,000 machines, a catalog member had 24 more descriptors than before, 10 s after 120 hosts had been reconnected. We suspected a leak.
+`test/scale` reproduces it with 1,500 hosts, of which every 25th is cut off for 40 s. One run, with the peer of each socket listed:
+
+| Seconds after the cut has ended | Before | 2 | 6 | 10 | 14 | 18 | 22 | 24 to 28 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Sockets of the busiest member | 8 | 12 | 18 | 14 | 22 | 16 | 9 | 8 |
+
+Every additional socket led to a reconnected host: at most 14 for these 60, as 24 for the fleet's 120. By the code they have two sources.
+The leader probes a silent host before it calls it live, within its budget for a tick. And a host that was cut off has found all its
+forwarders silent, so its next poll goes to a member. Both end within two poll intervals, so nothing leaks, and we changed no product code.
+A sample for the growth check must wait that long after the last fault. `TestCatalogMembersCloseTheConnectionsOfAReconnectedRack` checks the bound.
+
 ## Messages at a cold restart
 
 The limit is twice the messages of the busiest of 100 hosts. The busiest host of a larger cluster is a forwarder of forwarders. One run each.

@@ -129,3 +129,44 @@ func TestNoHostIsProbedOnceARestartHasEnded(t *testing.T) {
 		}
 	})
 }
+
+// The catalog's leader probes each returning host, and a host that has found no forwarder calls the members.
+func TestCatalogMembersCloseTheConnectionsOfAReconnectedRack(t *testing.T) {
+	runCluster(t, 300, func(t *testing.T, c *cluster) {
+		const rackCount, pollInterval = 25, termraft.DefaultDeadHostTimeout / 20
+		c.deadHostTimeout = termraft.DefaultDeadHostTimeout
+		c.initialize()
+		countSockets := func(duration time.Duration) (counts []int64) {
+			for range duration / electionTimeout {
+				time.Sleep(electionTimeout)
+				counts = append(counts, 0)
+				for _, member := range c.nodes[:voterCount] {
+					counts[len(counts)-1] += member.socketCount.Load()
+				}
+			}
+			slices.Sort(counts)
+			return counts
+		}
+		before := countSockets(pollInterval)[0]
+		for index := 14; index < len(c.nodes); index += rackCount {
+			n := c.nodes[index]
+			n.isOff.Store(true)
+			for _, peer := range c.listInitialVoters(n) {
+				c.network.Cut(n.address, c.peers[peer])
+				c.network.Cut(c.peers[peer], n.address)
+			}
+		}
+		time.Sleep(3 * pollInterval)
+		for _, n := range c.nodes {
+			n.isOff.Store(false)
+		}
+		c.network.HealAll()
+		if peak := slices.Max(countSockets(2 * pollInterval)); peak <= before {
+			t.Errorf("the members had at most %d sockets while the rack returned, expected more than %d", peak, before)
+		}
+		// The median ignores the polls, which have a connection for a moment.
+		if after := countSockets(pollInterval); after[len(after)/2] > before {
+			t.Errorf("the members have %v sockets, expected a median of %d", after, before)
+		}
+	})
+}
