@@ -163,6 +163,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	a.disconnectClone()
 	a.publishClusterError()
 	a.isIdle = a.deadline == raft.Never
+	a.lookUpEmptyReplicas()
 	a.advancePoll()
 	a.registry.catalogState.Store(a.server.state)
 	a.postRegistry()
@@ -178,7 +179,7 @@ func (a *Agent) postRegistry() {
 // GetDeadline returns the time at which Step must run, even without input.
 func (a *Agent) GetDeadline() time.Duration { return a.deadline }
 
-// IsIdle reports whether the agent's next step is only for its poll.
+// IsIdle reports whether the agent's next step is only for the work of each poll interval.
 func (a *Agent) IsIdle() bool { return a.isIdle }
 
 // isDue reports whether time has come. If not, it schedules a step for then.

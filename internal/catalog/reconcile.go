@@ -57,6 +57,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	if action == replicaConfirmRecord || isRemoved {
 		a.scheduleConfirmation(r)
 	}
+	a.replicas.hasEmptyRemoved = a.replicas.hasEmptyRemoved || r.isEmptyAndRemoved()
 	isMissing := action == replicaStart
 	a.replicas.hasUnsettled = a.replicas.hasUnsettled || len(facts.listCreationVoters()) > 0
 	// Either may be the result of a removal of which this host has not heard.
@@ -116,6 +117,27 @@ func (a *Agent) lookUpRemovedReplicas() {
 			a.queueReplica(r)
 		}
 	}
+}
+
+func (r *replica) isEmptyAndRemoved() bool {
+	return r.summary.Group != nil && r.summary.Latest == nil && r.summary.IsRemoved
+}
+
+// lookUpEmptyReplicas fetches the records of the running replicas that are empty and removed, once in each poll interval.
+// Such a replica asks no peer, and the catalog sends it no change, so it would never learn of its group's successor.
+func (a *Agent) lookUpEmptyReplicas() {
+	s := &a.replicas
+	if !s.hasEmptyRemoved || !a.canPoll() || !a.isDue(s.emptyLookupAt) {
+		return
+	}
+	s.hasEmptyRemoved, s.emptyLookupAt = false, a.scheduleStep(a.getPollInterval())
+	for _, r := range s.list {
+		if r.isEmptyAndRemoved() {
+			s.hasEmptyRemoved = true
+			a.queueReplica(r)
+		}
+	}
+	a.advanceUplink()
 }
 
 // listOfferedIDs returns the replica ids that are, or may become, part of the first entry of r's record. A leader of

@@ -55,6 +55,9 @@ type replicas struct {
 	// hasUnsettled says that some replica needs attention at reviewAt, even if nothing changes.
 	hasUnsettled bool
 	reviewAt     time.Duration
+	// hasEmptyRemoved says that lookUpEmptyReplicas may have work at emptyLookupAt.
+	hasEmptyRemoved bool
+	emptyLookupAt   time.Duration
 	// reviewedPhase is the state of the client at the last review.
 	reviewedPhase clientPhase
 	// creationErr is why no group could be created at the last review, or nil.

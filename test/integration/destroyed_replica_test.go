@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestEmptyReplicaOfALostGroupEndsWithItsDestruction(t *testing.T) {
@@ -45,26 +44,24 @@ func TestOutdatedMemberLeavesNoEmptyReplicaOnAnotherHost(t *testing.T) {
 // Host 7 is partitioned while the successor is created, grows to every host and shrinks again. See
 // journal/bug-empty-replica-keeps-a-stale-record.md.
 func TestEmptyReplicaOfADestroyedGroupStopsAfterItsSuccessorIsPlaced(t *testing.T) {
-	knownissue.ExpectFailure(t, "the number of replicas on host 7", func(t *testing.T) {
-		runEmptyDeployment(t, 8, func(c *directoryCluster) {
-			c.usesCallback = true
-			c.deployGroups(nil)
-			c.createGroup(1, 1, 6, 7, 8)
-			c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
-			c.waitForDeletion(1, 6, 7, 8)
-			time.Sleep(electionTimeout)
-			c.startGroup(7, 1, nil)
+	runEmptyDeployment(t, 8, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.deployGroups(nil)
+		c.createGroup(1, 1, 6, 7, 8)
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		c.waitForDeletion(1, 6, 7, 8)
+		time.Sleep(electionTimeout)
+		c.startGroup(7, 1, nil)
+		time.Sleep(recoveryBound)
+		c.partitionHosts(append(listHosts(1, 6), 8), []hostID{7})
+		c.createGroup(1, 1, 1, 2, 3)
+		for _, voterCount := range []int{8, 3} {
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount}))
 			time.Sleep(recoveryBound)
-			c.partitionHosts(append(listHosts(1, 6), 8), []hostID{7})
-			c.createGroup(1, 1, 1, 2, 3)
-			for _, voterCount := range []int{8, 3} {
-				c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount}))
-				time.Sleep(recoveryBound)
-			}
-			c.network.HealAll()
-			time.Sleep(400 * electionTimeout)
-			expectEqual(c.T, "the number of replicas on host 7", len(c.hosts[7].Groups()), 0)
-		})
+		}
+		c.network.HealAll()
+		time.Sleep(400 * electionTimeout)
+		expectEqual(c.T, "the number of replicas on host 7", len(c.hosts[7].Groups()), 0)
 	})
 }
 
