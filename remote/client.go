@@ -63,7 +63,7 @@ type Client struct {
 
 	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
 	mutex              sync.Mutex
-	clusterID          string // that of the first handshake, which every later one must repeat
+	cluster            clusterIdentity
 	endpoints          map[termraft.HostID]*endpoint
 	contacts           []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
 	routes             map[termraft.GroupID]*route

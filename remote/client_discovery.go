@@ -144,10 +144,10 @@ func (c *Client) setAddress(target *endpoint, address string) {
 
 // identifyHost handles the reply to the handshake of connection.
 func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) error {
-	target, clusterID := connection.endpoint, string(reply.Value.Data)
-	if c.clusterID = cmp.Or(c.clusterID, clusterID); clusterID != c.clusterID {
-		return fmt.Errorf("the host belongs to cluster %q, expected %q", clusterID, c.clusterID)
+	if err := c.cluster.admitHost(reply); err != nil {
+		return err
 	}
+	target := connection.endpoint
 	target.dialErr = nil
 	connection.isEstablished = true
 	if target.host != anyHost {

@@ -33,5 +33,5 @@ func (c *Client) refuseProposalOfJob(ctx context.Context, request *Request) erro
 func (c *Client) getClusterID() string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.clusterID
+	return c.cluster.id
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -71,6 +72,7 @@ type ServerOptions struct {
 type Server struct {
 	host            *termraft.Host
 	clusterID       string
+	incarnation     atomic.Uint64 // see getIncarnation
 	electionTimeout time.Duration
 	options         ServerOptions
 	controlSlots    *semaphore.Weighted

@@ -114,6 +114,7 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) (_ []byte, err e
 		c.mayBeHost = c.server.mayNameHost(c.caller.Certificate)
 		reply.leader = c.server.host.ID()
 		reply.Value.Data = []byte(c.server.clusterID)
+		reply.Index, reply.Term = c.server.getIncarnation(), reportsIncarnation
 	} else {
 		reply.Reply = newFailure(termraft.NotLeader, refusal)
 	}
