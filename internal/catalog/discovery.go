@@ -14,7 +14,7 @@ func (a *Agent) discoverCatalog() {
 	}
 	hosts := append(a.registry.ListContacts(), a.listMemberHosts()...)
 	if !a.isInitialized() {
-		hosts = append(hosts, a.findFirstParent()...)
+		hosts = slices.Concat(hosts, a.findFirstParent(), a.registry.ListConfiguredContacts())
 	}
 	if a.isOneOfManyCallers() { // its attempts ask the members, with backoff; an empty host needs its seed to know them
 		members, configured := a.listMembers(), a.getTree().configuredHosts

@@ -68,7 +68,7 @@ func (a *Agent) send(host wire.HostID, m *message) {
 	}
 	hasAnswer := slices.ContainsFunc(responses, func(response *exchangeResponse) bool { return response.Answer != nil })
 	a.environment.PostEvent(loop.SendCatalogMessage{Peer: host, Lane: lane, Message: wire.CatalogMessage{
-		IsConfirmed: hasAnswer || m.Survey != nil && m.Survey.isInvitation, Data: encodeJSON(m),
+		IsConfirmed: hasAnswer || m.Survey != nil && m.Survey.IsInvitation, Data: encodeJSON(m),
 	}})
 }
 
@@ -151,6 +151,9 @@ func (a *Agent) receiveMessage(received loop.CatalogMessage) {
 	if a.isInitialized() && received.Incarnation != 0 {
 		a.learnCatalog(&m.Catalog)
 		a.learnRestoredGroups(&m)
+	}
+	if !a.isInitialized() && received.Incarnation != 0 {
+		a.collectJoinEvidence(received.Peer, received.Incarnation, &m)
 	}
 	a.handleMessage(received.Peer, received.Incarnation, &m)
 }

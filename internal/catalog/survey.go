@@ -35,8 +35,8 @@ type surveyRequest struct {
 	IsForPin bool `json:"for_pin,omitempty"`
 	// DeltaSince asks for the catalog delta after that epoch.
 	DeltaSince *uint64 `json:"news_since,omitempty"`
-	// isInvitation is sent as wire.CatalogMessage.IsConfirmed.
-	isInvitation bool
+	// IsInvitation lets an empty host join whatever its Peers are. An earlier release reads wire.CatalogMessage.IsConfirmed.
+	IsInvitation bool `json:"invitation,omitempty"`
 }
 
 type surveyAnswer struct {
@@ -46,6 +46,8 @@ type surveyAnswer struct {
 	Inventory *inventoryAnswer `json:"census,omitempty"`
 	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.
 	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
+	// LostHosts tells an empty asker which hosts are declared lost.
+	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
 	RunningHost wire.HostID `json:"running,omitempty"`
 	// FormerGroup and RestoreComparison answer surveyRequest.FormerGroup and RestoredLineages.
@@ -94,6 +96,8 @@ type surveys struct {
 	delegated map[uint64]*dataSearch
 	// invitations holds the survey of each host for which InviteHost is in effect.
 	invitations map[wire.HostID]*survey
+	// hasInvitedLearners says that inviteRecoveredLearners has run.
+	hasInvitedLearners bool
 	// seenPlacement is the latest surveyAnswer.SeenPlacement of any host.
 	seenPlacement wire.CatalogStamp
 }
@@ -193,6 +197,9 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m.SurveyAnswer.Rules = currentRules
 	if version := a.config.Settings.MaxProtocolVersion; version > currentRules {
 		m.SurveyAnswer.MaxProtocolVersion = version
+	}
+	if a.getContact(from).incarnation == 0 {
+		m.SurveyAnswer.LostHosts = a.registry.listLostHosts()
 	}
 	if request.Probe != nil {
 		m.SurveyAnswer.RunningHost = a.answerProbe(request.Probe)

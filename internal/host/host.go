@@ -126,7 +126,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 		Loop: loop.Config{
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits:         limits,
+			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(),
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
 			SwapPartner: h.Registry.GetSwapPartner(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),

@@ -21,6 +21,7 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 		}
 	}
 	l.peers = peer.NewTable(&l.environment, boot, stored, l.config.Contacts, isSoleVoter)
+	l.peers.SetConfiguredPeers(l.config.ConfiguredPeers)
 	l.peers.HoldFences(l.config.HeldFences)
 	l.peers.ExtendVerification(l.config.AdmissionDelay)
 	if stored.State.IsRestoreUnchecked {
@@ -93,6 +94,22 @@ func (l *Loop) finishInitialization() {
 	if catalog := &l.replicas[wire.CatalogGroup].raft; catalog.GetCommit() > 0 {
 		l.peers.BindIncarnation(catalog.GetMembership().Lineage)
 	}
+}
+
+// AcceptInvitation says that a call or a recovery in the cluster with Incarnation has made this empty host a member.
+type AcceptInvitation struct{ Incarnation uint64 }
+
+func (event AcceptInvitation) handle(l *Loop) { l.peers.JoinUnlessDisputed(event.Incarnation) }
+
+// RecordLostHosts passes on the answer of Peer that the cluster with Incarnation has declared Hosts lost.
+type RecordLostHosts struct {
+	Peer        wire.HostID
+	Incarnation uint64
+	Hosts       []wire.HostID
+}
+
+func (event RecordLostHosts) handle(l *Loop) {
+	l.peers.RecordLostHosts(l.peers.GetPeer(l.environment.GetLink(event.Peer)), event.Incarnation, event.Hosts)
 }
 
 // admitUninitialized applies peer.Table.AdmitUninitialized to the current message.

@@ -49,6 +49,8 @@ type Config struct {
 	HasNewHistory bool
 	// ReplacedLineages maps a group that has not resumed its database since a recovery to the lineage that it had before.
 	ReplacedLineages map[wire.GroupID]uint64
+	// ConfiguredPeers lists the contacts whose answers decide which cluster an empty host joins.
+	ConfiguredPeers []wire.HostID
 	// Contacts lists the hosts that are asked about a rollback at the start, besides the members of the stored groups.
 	Contacts         []wire.HostID
 	ElectionTimeout  time.Duration

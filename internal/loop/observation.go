@@ -169,7 +169,7 @@ func (l *Loop) summarizeHost() {
 
 func (l *Loop) handleCatalogMessage(p *peer.Peer, m wire.CatalogMessage) {
 	if m.IsConfirmed {
-		l.peers.ConsiderIncarnation(p)
+		l.peers.ConsiderIncarnation(p, true)
 	}
 	message := CatalogMessage{Peer: p.Link.Host, Incarnation: p.GetIncarnation(), Data: bytes.Clone(m.Data)}
 	l.output.Observations.Messages = append(l.output.Observations.Messages, message)

@@ -28,7 +28,7 @@ var catalogDefects = []defect{
 	},
 	{"incarnation binds from a candidate", "peer/incarnation.go", "envelope.Kind == wire.KindHeartbeat", "true"},
 	{"incarnation binds from any agent", "loop/observation.go", "if m.IsConfirmed {", "if true {"},
-	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "if isRunning &&", "if false && isRunning &&"},
+	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "return t.isRunning(p) &&", "return false &&"},
 	{"handshake ignores the incarnation", "catalog/registry_handshake.go", "g.Incarnation != r.incarnation", "false"},
 	{
 		"uninitialized host keeps its ids", "loop/identity.go",

@@ -25,7 +25,7 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|EmptyHost|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, hosts with different Peers, and change streams.
 var wholeHostDefects = []defect{
@@ -56,6 +56,10 @@ var wholeHostDefects = []defect{
 	{"emptied machine makes its moved volume a clone", "catalog/registry_process.go", "answer.DirectoryToken == g.DirectoryToken", "true"},
 	{"restored host does not wait for every voter", "storage/restore.go", "IsRestoreUnchecked: true", "IsRestoreUnchecked: false"},
 	{"majority with new ids is promoted at once", "raft/membership.go", " || !r.hasQuorumSinceReplacement()", ""},
+	{"empty host joins half of its Peers", "peer/incarnation.go", "2*configuredMemberCount > ", "2*configuredMemberCount >= "},
+	{"empty host ignores lost Peers", "catalog/joining.go", "peer.State == HostLost && ", "false && "},
+	{"empty host ignores an invitation", "catalog/joining.go", " && m.Survey.IsInvitation", " && false"},
+	{"recovery invites no learner", "catalog/invitation.go", "\ta.inviteRecoveredLearners()", ""},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},

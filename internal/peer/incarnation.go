@@ -31,8 +31,8 @@ func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uin
 	hasFirstEntry := envelope.Group == wire.CatalogGroup && lineage == p.incarnation
 	if hasFirstEntry || envelope.Lineage != 0 && envelope.Lineage == lineage {
 		t.BindIncarnation(p.incarnation)
-	} else if envelope.Kind == wire.KindHeartbeat && (envelope.Group == wire.CatalogGroup || t.isCorroborated(p)) {
-		t.ConsiderIncarnation(p)
+	} else if envelope.Kind == wire.KindHeartbeat {
+		t.ConsiderIncarnation(p, envelope.Group == wire.CatalogGroup)
 	}
 	switch {
 	case t.SharesIncarnation(p):
@@ -44,32 +44,96 @@ func (t *Table) AdmitUninitialized(p *Peer, envelope *wire.Envelope, lineage uin
 	return p.incarnation == t.GetIncarnation() && envelope.Group == wire.CatalogGroup // an initialization
 }
 
-// ConsiderIncarnation takes the incarnation of p, which a quorum has confirmed, unless another peer may have a
-// different one. Otherwise a retired host of an earlier cluster could capture this one.
-func (t *Table) ConsiderIncarnation(p *Peer) {
-	if t.GetIncarnation() != 0 || t.IsVerifying() {
-		return
-	}
-	for _, other := range t.peers {
-		isRunning := t.isRunning(other)
-		if isRunning && other.incarnation != 0 && other.incarnation != p.incarnation {
-			return
-		}
-	}
-	t.BindIncarnation(p.incarnation)
+// joinEvidence is what an uninitialized host has learned from one peer about the cluster with incarnation.
+type joinEvidence struct {
+	incarnation uint64
+	// hasQuorum says that the peer has led a group. isCatalogServing says that it has led the catalog, or has passed on its answer.
+	hasQuorum, isCatalogServing bool
+	// hasListedLostHosts says that lostHosts holds the hosts that the cluster has declared lost.
+	hasListedLostHosts bool
+	lostHosts          []wire.HostID
 }
 
-// isCorroborated reports whether a second peer has had the incarnation of p, or every known peer runs and so could object.
-// A sole voter leads its group without any other host, even after its cluster has been retired.
-func (t *Table) isCorroborated(p *Peer) bool {
-	hasSameIncarnation := func(other *Peer) bool { return other != p && other.incarnation == p.incarnation }
-	isSilent := func(other *Peer) bool { return other.contactAt == 0 || !t.isRunning(other) }
-	return slices.ContainsFunc(t.peers, hasSameIncarnation) || !slices.ContainsFunc(t.peers, isSilent)
+// getJoinEvidence returns the evidence for the incarnation that p has now.
+func (p *Peer) getJoinEvidence() *joinEvidence {
+	if p.evidence == nil || p.evidence.incarnation != p.incarnation {
+		p.evidence = &joinEvidence{incarnation: p.incarnation}
+	}
+	return p.evidence
+}
+
+// SetConfiguredPeers sets the other hosts that the configuration names, or a sample of them.
+func (t *Table) SetConfiguredPeers(hosts []wire.HostID) { t.configuredPeers = hosts }
+
+// ConsiderIncarnation handles the evidence that a group of the cluster of p has a quorum, and isCatalog says that this is
+// the catalog. A retired cluster can have one too, so the configured peers decide whether the host joins it.
+// See journal/bug-retired-sole-voter.md.
+func (t *Table) ConsiderIncarnation(p *Peer, isCatalog bool) {
+	if t.GetIncarnation() == 0 {
+		evidence := p.getJoinEvidence()
+		evidence.hasQuorum, evidence.isCatalogServing = true, evidence.isCatalogServing || isCatalog
+		t.joinIfConfigured(p.incarnation)
+	}
+}
+
+func (t *Table) joinIfConfigured(incarnation uint64) {
+	if t.isConfiguredCluster(incarnation) {
+		t.JoinUnlessDisputed(incarnation)
+	}
+}
+
+// RecordLostHosts stores the answer of p that the cluster with incarnation has declared hosts lost.
+func (t *Table) RecordLostHosts(p *Peer, incarnation uint64, hosts []wire.HostID) {
+	if t.GetIncarnation() == 0 && p.incarnation == incarnation {
+		evidence := p.getJoinEvidence()
+		evidence.hasListedLostHosts, evidence.lostHosts = true, hosts
+		t.joinIfConfigured(incarnation)
+	}
+}
+
+// isConfiguredCluster reports whether the running peers show that the cluster with incarnation serves, and is the configured one.
+func (t *Table) isConfiguredCluster(incarnation uint64) bool {
+	var cluster joinEvidence
+	var runningCount, configuredMemberCount int
+	silentHosts := slices.Clone(t.configuredPeers)
+	for _, p := range t.peers {
+		if !t.isRunning(p) {
+			continue
+		}
+		runningCount++
+		silentHosts = slices.DeleteFunc(silentHosts, func(host wire.HostID) bool { return host == p.Link.Host })
+		if p.incarnation != incarnation {
+			continue
+		}
+		if slices.Contains(t.configuredPeers, p.Link.Host) {
+			configuredMemberCount++
+		}
+		evidence := p.getJoinEvidence()
+		cluster.hasQuorum = cluster.hasQuorum || evidence.hasQuorum
+		cluster.isCatalogServing = cluster.isCatalogServing || evidence.isCatalogServing
+		cluster.hasListedLostHosts = cluster.hasListedLostHosts || evidence.hasListedLostHosts
+		cluster.lostHosts = append(cluster.lostHosts, evidence.lostHosts...)
+	}
+	// An empty peer is no evidence for a cluster, but neither can it be a host of another one.
+	if len(silentHosts) == 0 || 2*configuredMemberCount > len(t.configuredPeers) {
+		return cluster.hasQuorum
+	}
+	// The hosts that a cluster has declared lost may have begun its successor, unless they are the smaller part.
+	hasLostSilentHost := slices.ContainsFunc(silentHosts, func(host wire.HostID) bool { return slices.Contains(cluster.lostHosts, host) })
+	return cluster.isCatalogServing && cluster.hasListedLostHosts && (!hasLostSilentHost || runningCount > len(silentHosts))
+}
+
+// JoinUnlessDisputed takes incarnation, unless a running peer has a different one, or a peer has yet to answer.
+func (t *Table) JoinUnlessDisputed(incarnation uint64) {
+	disputes := func(p *Peer) bool { return t.isRunning(p) && p.incarnation != 0 && p.incarnation != incarnation }
+	if !t.IsVerifying() && !slices.ContainsFunc(t.peers, disputes) {
+		t.BindIncarnation(incarnation)
+	}
 }
 
 func (t *Table) isRunning(p *Peer) bool {
 	e := t.environment
-	return !p.Link.Down && e.Now-p.contactAt < runningPeerTimeout.ToDuration(e.ElectionTimeout)
+	return p.contactAt != 0 && !p.Link.Down && e.Now-p.contactAt < runningPeerTimeout.ToDuration(e.ElectionTimeout)
 }
 
 // BindIncarnation sets the incarnation, if the host has none. It is stored in one batch with the first entries.

@@ -25,6 +25,7 @@ type Peer struct {
 	directory   wire.DirectoryID // of the latest frame
 	contactAt   time.Duration    // of the latest frame
 	refusedAt   time.Duration
+	evidence    *joinEvidence // nil unless this host has started uninitialized
 	Health      health.Link
 	// IsRouteSuspected is the value of Health.IsRouteSuspected that the transport was last told.
 	IsRouteSuspected bool
@@ -46,6 +47,8 @@ type Table struct {
 	peers       []*Peer // by raft.Link.Index
 	identity    identity
 	heldPeers   []*Peer // those with a heldFence
+	// configuredPeers is the argument of SetConfiguredPeers.
+	configuredPeers []wire.HostID
 }
 
 // ListPeers returns the peers in the order of their links. The caller must not modify the slice.

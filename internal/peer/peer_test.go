@@ -78,11 +78,11 @@ func TestEmptyHostTakesNoIncarnationWhilePeersDisagree(t *testing.T) {
 	table.RecordTrailer(third, wire.LaneControl, &wire.FrameInfo{Incarnation: testIncarnation + 1})
 	table.DetectRollback(second, &wire.FrameInfo{})
 	table.DetectRollback(third, &wire.FrameInfo{})
-	if table.ConsiderIncarnation(second); table.GetIncarnation() != 0 {
+	if table.ConsiderIncarnation(second, false); table.GetIncarnation() != 0 {
 		t.Fatal("the host has taken an incarnation that host 3 contradicts")
 	}
 	table.RecordRefusal(third)
-	if table.ConsiderIncarnation(second); table.GetIncarnation() != testIncarnation {
+	if table.ConsiderIncarnation(second, false); table.GetIncarnation() != testIncarnation {
 		t.Errorf("the incarnation is %d with host 3 down, expected %d", table.GetIncarnation(), testIncarnation)
 	}
 }

@@ -166,7 +166,7 @@ func (h *host) start() {
 	config := loop.Config{
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
 		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
-		GroupsPerTick: s.groupsPerTick,
+		GroupsPerTick: s.groupsPerTick, ConfiguredPeers: p.runner.registry.ListConfiguredContacts(),
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false

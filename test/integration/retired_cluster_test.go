@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
@@ -33,6 +34,48 @@ func (c *directoryCluster) startBesideRetiredHost(prepareRetirement func()) {
 
 func TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster(t *testing.T) {
 	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) { c.startBesideRetiredHost(func() {}) })
+}
+
+func TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes(t *testing.T) {
+	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
+		c.startBesideRetiredHost(func() { c.checkError(c.hosts[3].RebuildCatalog(c.newContext(), 1, 2)) })
+	})
+}
+
+// Host 2 reaches only one of the two other hosts in its Peers.
+func TestEmptiedSeedRejoinsWithoutAnotherSeed(t *testing.T) {
+	runVariants(t, map[string]func(*directoryCluster) error{
+		"that is down":           func(*directoryCluster) error { return nil },
+		"that is declared lost":  func(c *directoryCluster) error { return c.hosts[3].DeclareHostLost(c.newContext(), 1) },
+		"that is decommissioned": func(c *directoryCluster) error { return c.hosts[3].DecommissionHost(c.newContext(), 1) },
+	}, func(t *testing.T, retireSeed func(*directoryCluster) error) {
+		runGrownDeployment(t, placement{1: {2, 3, 4}}, func(c *directoryCluster) {
+			time.Sleep(recoveryBound)
+			c.stopHosts(1)
+			time.Sleep(recoveryBound)
+			c.checkError(retireSeed(c))
+			time.Sleep(recoveryBound)
+			c.wipeHosts(2)
+			c.startHosts(2)
+			c.waitForCommands(2, 1, "first")
+		})
+	})
+}
+
+func TestEmptiedHostIsInvitedByARecoveryWhileAnotherLostHostIsDown(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		time.Sleep(electionTimeout)
+		c.stopAllHosts()
+		c.wipeHosts(2, 3)
+		_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
+			DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: listHosts(2, 3), UsedTerm: 1000,
+		})
+		c.checkError(err)
+		c.startHosts(1)
+		time.Sleep(3 * recoveryBound)
+		c.startHosts(2)
+		c.waitForCommands(2, 1, "first")
+	})
 }
 
 func TestEmptyHostJoinsASoleVoterWithoutTheCatalog(t *testing.T) {
@@ -105,11 +148,21 @@ func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
 }
 
 // Host 7 sees the same as beside two hosts of a retired cluster. See journal/bug-retired-sole-voter.md.
-func TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog(t *testing.T) {
-	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
-		c.stopHosts(1, 2, 3, 4, 7)
-		c.wipeHosts(7)
-		c.startHosts(7)
-		c.waitForCommands(7, 1, "first")
+func TestEmptiedVoterWaitsBesideAMinorityOfItsPeers(t *testing.T) {
+	runVariants(t, map[string]func(*directoryCluster){
+		"until a majority answers": func(c *directoryCluster) { c.startHosts(3, 4) },
+		"until a call adds it":     func(c *directoryCluster) { c.checkError(c.getGroup(5, 1).AddMember(c.newContext(), 7)) },
+	}, func(t *testing.T, endWait func(*directoryCluster)) {
+		runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+			c.stopHosts(1, 2, 3, 4, 7)
+			c.wipeHosts(7)
+			c.startHosts(7)
+			time.Sleep(recoveryBound)
+			c.expectNoAnswers(1, 7)
+			expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
+			c.commitCommand(5, 1, "second")
+			endWait(c)
+			c.waitForCommands(7, 1, "first", "second")
+		})
 	})
 }

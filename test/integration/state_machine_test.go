@@ -200,6 +200,7 @@ func TestRecoverKeepsOnlyTheSurvivorsDatabase(t *testing.T) {
 		c.WipeHost(2)
 		c.startDatabaseGroup(2)
 		c.expectCounts(1, 5, 0)
+		requireNoError(t, c.GetGroup(1, databaseGroup).AddMember(t.Context(), 2)) // a restart has ended the recovery's invitation
 		c.expectCounts(2, 5, 1)
 	})
 }

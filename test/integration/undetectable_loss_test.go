@@ -49,14 +49,3 @@ func TestRollbackToAnEnrolledReplicaLosesNoCommittedEntry(t *testing.T) {
 		})
 	})
 }
-
-// The emptied host 2 sees only a catalog that serves, and that host 1 is down, as when a cluster of one host grows.
-func TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 2 serves a read of group 1", func(t *testing.T) {
-		runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
-			c.startBesideRetiredHost(func() {
-				c.checkError(c.hosts[3].RebuildCatalog(c.newContext(), 1, 2))
-			})
-		})
-	})
-}

@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// The agent of an empty host collects the evidence with which peer.Table decides whether it joins a cluster.
+
+// ListConfiguredContacts is ListContacts for RegistryConfig.Peers alone, to which no other host can add.
+func (r *Registry) ListConfiguredContacts() []wire.HostID {
+	return selectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
+}
+
+// listLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned.
+func (r *Registry) listLostHosts() (hosts []wire.HostID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for host, peer := range r.content.Peers {
+		if peer.State == HostLost && !peer.IsDecommissioned {
+			hosts = append(hosts, host)
+		}
+	}
+	return sortHosts(hosts)
+}
+
+// collectJoinEvidence examines the message m of an initialized host to this empty one, before recordContact does.
+func (a *Agent) collectJoinEvidence(from wire.HostID, incarnation uint64, m *message) {
+	firstID := a.surveys.discovery.firstID
+	switch answer := m.SurveyAnswer; {
+	case m.Survey != nil && m.Survey.IsInvitation:
+		a.environment.PostEvent(loop.AcceptInvitation{Incarnation: incarnation})
+	case answer != nil && firstID != 0 && answer.ID >= firstID && answer.ID <= a.surveys.lastID:
+		a.environment.PostEvent(loop.RecordLostHosts{Peer: from, Incarnation: incarnation, Hosts: answer.LostHosts})
+	case a.getContact(from).incarnation != incarnation:
+		a.sendSurvey(from, surveyRequest{}) // the next round of the discovery may be an election timeout away
+	}
+}
