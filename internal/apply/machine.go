@@ -66,6 +66,7 @@ type Machine struct {
 	sessions   session.Table
 	checkpoint *checkpoint // see selectCheckpoint
 	openViews  sync.WaitGroup
+	lastCheck  wire.StateHash
 
 	hasReadDatabase bool
 	ownerErr        error // see CheckOwner
@@ -143,7 +144,8 @@ func (m *Machine) hashState(item *task.ApplyItem) {
 	}
 	m.Group.AppliedIndex.Store(index)
 	completeRequest(item, nil)
-	m.Sink.PostCompletion(task.StateHashed{Group: m.Group, Hash: wire.StateHash{Index: index, Hash: hash}})
+	m.lastCheck = wire.StateHash{Index: index, Hash: hash}
+	m.Sink.PostCompletion(task.StateHashed{Group: m.Group, Hash: m.lastCheck})
 }
 
 // applyEntries applies entries at the start of items, and returns how many it has consumed.

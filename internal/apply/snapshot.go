@@ -27,6 +27,7 @@ func (v countedView) Close() error {
 
 // captureSnapshot starts the task that writes a snapshot, or posts it back with the error.
 func (m *Machine) captureSnapshot(work *task.SaveSnapshot) {
+	work.CheckIndex = m.findCheckIndex(work.Snapshot.Position.Index)
 	work.View, work.Err = m.openView(work)
 	m.Sink.PostCompletion(task.ViewCaptured{Group: m.Group})
 	if work.Err != nil {
@@ -34,6 +35,17 @@ func (m *Machine) captureSnapshot(work *task.SaveSnapshot) {
 	} else {
 		m.Sink.StartTask(work)
 	}
+}
+
+// findCheckIndex returns the least index of a hash check that covers the current state, which is at index. A check at index
+// itself does so only if the hash is still the same, because something other than Apply may have modified the state.
+func (m *Machine) findCheckIndex(index uint64) uint64 {
+	if m.haltErr == nil && m.lastCheck.Index == index {
+		if hash, err := guard.CallForValue(m.computeHash); err == nil && hash == m.lastCheck.Hash {
+			return index
+		}
+	}
+	return index + 1
 }
 
 // openView returns a point-in-time view of the sessions and, unless work is for a checkpoint, of the state machine.

@@ -11,8 +11,9 @@ import (
 const maxOpenChecks = 16
 
 type report struct {
-	host wire.HostID
-	hash uint64
+	host              wire.HostID
+	hash              uint64
+	isUnconfirmedCopy bool
 }
 
 // check holds the hashes at one index.
@@ -21,17 +22,17 @@ type check struct {
 	reports []report
 }
 
-func (c *check) findHash(host wire.HostID) (hash uint64, isReported bool) {
+func (c *check) findReport(host wire.HostID) (_ report, isReported bool) {
 	for _, other := range c.reports {
 		if other.host == host {
-			return other.hash, true
+			return other, true
 		}
 	}
-	return 0, false
+	return report{}, false
 }
 
 func (c *check) hasReport(host wire.HostID) bool {
-	_, isReported := c.findHash(host)
+	_, isReported := c.findReport(host)
 	return isReported
 }
 
@@ -41,32 +42,43 @@ func (c *check) deleteReport(host wire.HostID) {
 
 // tally counts the voters of a check.
 type tally struct {
-	// ownCount have this replica's hash, and otherCount the most common other one.
+	// ownCount is countSources for this replica's hash, and otherCount the highest result for another one.
 	ownCount, otherCount int
-	// zeroCount compute no hash, and silentCount have not reported.
-	zeroCount, silentCount int
+	// matchCount have this replica's hash, zeroCount compute none, and silentCount have not reported.
+	matchCount, zeroCount, silentCount int
 }
 
-func (c *check) countVoters(voters []wire.Member, ownHash uint64) (t tally) {
+func (c *check) countVoters(voters []wire.Member, ownHash uint64) tally {
+	t := tally{ownCount: c.countSources(voters, ownHash)}
 	for _, voter := range voters {
-		switch hash, isReported := c.findHash(voter.Host); {
+		switch r, isReported := c.findReport(voter.Host); {
 		case !isReported:
 			t.silentCount++
-		case hash == 0:
+		case r.hash == 0:
 			t.zeroCount++
-		case hash == ownHash:
-			t.ownCount++
+		case r.hash == ownHash:
+			t.matchCount++
 		default:
-			count := 0
-			for _, other := range voters {
-				if otherHash, _ := c.findHash(other.Host); otherHash == hash {
-					count++
-				}
-			}
-			t.otherCount = max(t.otherCount, count)
+			t.otherCount = max(t.otherCount, c.countSources(voters, r.hash))
 		}
 	}
 	return t
+}
+
+// countSources returns the number of voters that have reached hash independently. Unconfirmed copies add nothing to
+// those, and count as one by themselves.
+func (c *check) countSources(voters []wire.Member, hash uint64) int {
+	independentCount, copyCount := 0, 0
+	for _, voter := range voters {
+		switch r, _ := c.findReport(voter.Host); {
+		case r.hash != hash:
+		case r.isUnconfirmedCopy:
+			copyCount = 1
+		default:
+			independentCount++
+		}
+	}
+	return max(independentCount, copyCount)
 }
 
 // addReport records hash in the check at its index.
@@ -77,7 +89,7 @@ func (d *Detector) addReport(host wire.HostID, hash wire.StateHash) {
 	}
 	c := &d.checks[i]
 	c.deleteReport(host)
-	c.reports = append(c.reports, report{host: host, hash: hash.Hash})
+	c.reports = append(c.reports, report{host: host, hash: hash.Hash, isUnconfirmedCopy: hash.IsUnconfirmedCopy})
 	d.checks = slices.Delete(d.checks, 0, max(0, len(d.checks)-maxOpenChecks))
 }
 

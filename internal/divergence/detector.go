@@ -30,9 +30,8 @@ type Confirmation uint32
 
 // The confirmations.
 const (
-	ConfirmationPending    Confirmation = iota
-	ConfirmationUnanswered              // for a whole check interval, too few voters have answered, and none has objected
-	ConfirmationComplete                // a majority has the replica's hash, or too few voters compute one
+	ConfirmationPending  Confirmation = iota
+	ConfirmationComplete              // a majority has the replica's hash, or too few voters compute one
 )
 
 // Detector holds the checks of one run of one replica.
@@ -56,18 +55,19 @@ type Detector struct {
 	isRequested bool
 	requestedAt time.Duration
 	// isUnconfirmed says that the state has come from a disk or a peer, and that no check has settled it since.
-	// requestCount counts the requests for such a check, the first of which was at firstRequestedAt.
-	isUnconfirmed    bool
-	requestCount     int
-	firstRequestedAt time.Duration
+	isUnconfirmed bool
+	// awaitedIndex is the argument of AwaitCheck. requestCount counts the requests since it rose, or since the restore.
+	awaitedIndex uint64
+	requestCount int
+
+	// confirmedIndex is that of the last check that has confirmed the state, and unhashedIndex of the last without a hash.
+	confirmedIndex, unhashedIndex uint64
+	isUnconfirmedCopy             bool
 
 	// objectors lists the voters with another hash in a disputed check. Their silence in later checks withdraws nothing.
 	objectors     []wire.HostID
 	disputedIndex uint64 // of the last VerdictDisputed
-	// Snapshots up to releasedIndex may be offered. The one at neededIndex has been needed since neededSince, and it or
-	// its predecessors since withheldSince.
-	releasedIndex, neededIndex uint64
-	neededSince, withheldSince time.Duration
+	release       release
 }
 
 // NewDetector returns the detector of the replica on host, which starts at the time now.
@@ -75,12 +75,13 @@ func NewDetector(host wire.HostID, electionTimeout, now time.Duration) *Detector
 	return &Detector{host: host, electionTimeout: electionTimeout, hashedAt: now}
 }
 
-// HandleRestore forgets the earlier state, and makes a check of the new one due.
-func (d *Detector) HandleRestore() {
+// HandleRestore forgets the earlier state, and makes a check of the new one due. isUnconfirmedCopy is that of the
+// snapshot's wire.Provenance.
+func (d *Detector) HandleRestore(isUnconfirmedCopy bool) {
 	d.ForgetHost(d.host)
 	*d = Detector{
 		host: d.host, electionTimeout: d.electionTimeout, hashedAt: d.hashedAt, checks: d.checks, isUnconfirmed: true,
-		SkipsIdleChecks: d.SkipsIdleChecks,
+		SkipsIdleChecks: d.SkipsIdleChecks, isUnconfirmedCopy: isUnconfirmedCopy,
 	}
 }
 
@@ -93,8 +94,11 @@ func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Du
 	if host == d.host {
 		d.own = hash
 		d.hashedAt = now
+		d.isRequested = false // the requesters get this check too
 		d.isAwaited, d.lacksReports = hash.Hash != 0, false
-		d.isUnconfirmed = d.isUnconfirmed && hash.Hash != 0
+		if hash.Hash == 0 {
+			d.isUnconfirmed, d.unhashedIndex = false, hash.Index
+		}
 	}
 	if hash.Index > d.settledIndex {
 		d.addReport(host, hash)
@@ -102,14 +106,31 @@ func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Du
 }
 
 // GetConfirmation reports how far the replica's state is confirmed.
-func (d *Detector) GetConfirmation(now time.Duration) Confirmation {
-	switch {
-	case !d.isUnconfirmed:
-		return ConfirmationComplete
-	case !d.IsDisputed() && d.requestCount > 0 && now-d.firstRequestedAt >= checkInterval*d.electionTimeout:
-		return ConfirmationUnanswered
+func (d *Detector) GetConfirmation() Confirmation {
+	if d.isUnconfirmed {
+		return ConfirmationPending
 	}
-	return ConfirmationPending
+	return ConfirmationComplete
+}
+
+// IsConfirmed reports whether, at a check at or after checkIndex, a majority of the voters that compute a hash has reached
+// this replica's independently, or all of them have had it.
+func (d *Detector) IsConfirmed(checkIndex uint64) bool { return checkIndex <= d.confirmedIndex }
+
+// IsChecked is IsConfirmed, but also holds if this replica has had no hash to compare.
+func (d *Detector) IsChecked(checkIndex uint64) bool {
+	return d.IsConfirmed(checkIndex) || checkIndex <= d.unhashedIndex
+}
+
+// IsUnconfirmedCopy reports whether the state derives from another replica's, and no check has confirmed either.
+func (d *Detector) IsUnconfirmedCopy() bool { return d.isUnconfirmedCopy }
+
+// AwaitCheck makes a check due until this replica has hashed its state at or after checkIndex, which may be zero.
+func (d *Detector) AwaitCheck(checkIndex uint64) {
+	if checkIndex > max(d.awaitedIndex, d.own.Index) {
+		d.requestCount = 0
+	}
+	d.awaitedIndex = checkIndex
 }
 
 // IsDisputed reports whether a voter has objected to this replica's state, and no majority has decided since.
@@ -130,7 +151,6 @@ func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict
 			return VerdictDiverged, d.settleChecks(c.index)
 		case checkVerdict == VerdictConfirmed:
 			d.isUnconfirmed = false
-			d.releasedIndex = max(d.releasedIndex, c.index)
 			verdict, index = VerdictConfirmed, c.index
 			d.objectors = nil
 		case checkVerdict == VerdictDisputed && c.index > d.disputedIndex:
@@ -144,13 +164,19 @@ func (d *Detector) TakeVerdict(voters []wire.Member, now time.Duration) (verdict
 	return verdict, index
 }
 
-// judgeCheck also updates the objectors.
+// judgeCheck also updates the objectors and the confirmations.
 func (d *Detector) judgeCheck(c *check, voters []wire.Member) Verdict {
-	ownHash, _ := c.findHash(d.host)
-	if ownHash == 0 {
+	own, _ := c.findReport(d.host)
+	if own.hash == 0 {
 		return VerdictNone
 	}
-	t := c.countVoters(voters, ownHash)
+	t := c.countVoters(voters, own.hash)
+	// If every voter has the hash, then no other state is left to protect from the copies.
+	isUnanimous := t.silentCount == 0 && t.otherCount == 0
+	if isUnanimous || 2*t.ownCount > len(voters)-t.zeroCount {
+		d.confirmedIndex = max(d.confirmedIndex, c.index)
+		d.isUnconfirmedCopy = false
+	}
 	canHaveMajority := 2*t.zeroCount < len(voters)
 	if !canHaveMajority && t.otherCount == 0 {
 		d.isUnconfirmed = false
@@ -159,7 +185,7 @@ func (d *Detector) judgeCheck(c *check, voters []wire.Member) Verdict {
 		d.lacksReports = canHaveMajority && t.silentCount > 0
 	}
 	switch {
-	case 2*t.ownCount > len(voters):
+	case 2*t.ownCount > len(voters), isUnanimous && 2*t.matchCount > len(voters):
 		return VerdictConfirmed
 	case 2*t.otherCount > len(voters):
 		return VerdictDiverged
@@ -168,10 +194,12 @@ func (d *Detector) judgeCheck(c *check, voters []wire.Member) Verdict {
 	}
 	d.objectors = slices.DeleteFunc(d.objectors, c.hasReport)
 	if t.otherCount < max(t.ownCount, 1) {
+		// A copy that matches its source has been restored correctly, and a bare majority must become ready.
+		d.isUnconfirmed = d.isUnconfirmed && (2*t.matchCount <= len(voters) || d.IsDisputed())
 		return VerdictNone
 	}
 	for _, voter := range voters {
-		if hash, _ := c.findHash(voter.Host); hash != 0 && hash != ownHash {
+		if other, _ := c.findReport(voter.Host); other.hash != 0 && other.hash != own.hash {
 			d.objectors = append(d.objectors, voter.Host)
 		}
 	}
@@ -194,7 +222,7 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	interval := checkInterval * d.electionTimeout
 	// A request, or the check itself, is lost with its leader. The backoff bounds the checks while voters are down.
 	backoff := min(time.Duration(d.requestCount)*d.electionTimeout, interval)
-	isDue := d.isUnconfirmed && (d.requestCount == 0 || now-d.requestedAt >= backoff)
+	isDue := (d.isUnconfirmed || d.awaitedIndex > d.own.Index) && (d.requestCount == 0 || now-d.requestedAt >= backoff)
 	// Hashes are sent once, so a replica that has missed them needs another check.
 	isDue = isDue || d.lacksReports && now-max(d.hashedAt, d.requestedAt) >= interval
 	hasChanged := appliedIndex > d.own.Index && (appliedIndex > d.seenIndex || !d.SkipsIdleChecks)
@@ -207,9 +235,6 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	}
 	d.isRequested = false
 	d.requestedAt = now
-	if d.requestCount == 0 {
-		d.firstRequestedAt = now
-	}
 	d.requestCount++
 	return true
 }

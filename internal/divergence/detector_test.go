@@ -53,12 +53,12 @@ func TestRestoredStateIsConfirmedByAMajorityOrByTooFewHashes(t *testing.T) {
 		{7, 0, 0}: ConfirmationPending,
 	} {
 		d := NewDetector(1, time.Second, time.Hour)
-		d.HandleRestore()
+		d.HandleRestore(false)
 		for i, hash := range hashes {
 			d.RecordHash(wire.HostID(i+1), wire.StateHash{Index: 10, Hash: hash}, time.Hour)
 		}
 		d.TakeVerdict(voters, 2*time.Hour)
-		if actual := d.GetConfirmation(2 * time.Hour); actual != expected {
+		if actual := d.GetConfirmation(); actual != expected {
 			t.Errorf("hashes %v give confirmation %d, expected %d", hashes, actual, expected)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 func TestLateObjectionKeepsARestoredStateUnconfirmed(t *testing.T) {
 	d := NewDetector(1, time.Second, 0)
-	d.HandleRestore()
+	d.HandleRestore(false)
 	for index := uint64(1); index <= 30; index++ { // host 2 is one check behind, and host 3 is down
 		now := time.Duration(index) * time.Second
 		d.TakeCheckRequest(true, index, now)
@@ -17,7 +17,7 @@ func TestLateObjectionKeepsARestoredStateUnconfirmed(t *testing.T) {
 		d.TakeVerdict(voters[:3], now+time.Second/2)
 		d.RecordHash(2, wire.StateHash{Index: index, Hash: 8}, now)
 		d.TakeVerdict(voters[:3], now+time.Second/2)
-		if confirmation := d.GetConfirmation(now); confirmation != ConfirmationPending {
+		if confirmation := d.GetConfirmation(); confirmation != ConfirmationPending {
 			t.Fatalf("the confirmation after %v is %d, expected ConfirmationPending", now, confirmation)
 		}
 	}

@@ -178,7 +178,8 @@ func (r *Replica) prepareLog(ctx context.Context) (*storage.Export, error) {
 	// An entry can be applied before it is on this disk, so a working state machine is saved first.
 	if err := r.Handle.GetView().Err; err == nil || errors.Is(err, request.ErrHalted) || r.Handle.HasDatabase {
 		err = r.storeSnapshot(ctx)
-		isTolerated := errors.Is(err, request.ErrHalted) && !isStateUntrusted(err) || errors.Is(err, loop.ErrCommitUnknown)
+		isTolerated := errors.Is(err, request.ErrHalted) && !isStateUntrusted(err) ||
+			errors.Is(err, loop.ErrCommitUnknown) || errors.Is(err, loop.ErrStateDisputed)
 		if err != nil && !isTolerated {
 			return nil, err
 		}

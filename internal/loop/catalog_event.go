@@ -24,9 +24,8 @@ type clusterState struct {
 }
 
 // repairCatalogState rebuilds a replica of the catalog whose hash differs from the majority's, for which a group needs an
-// operator. Its snapshots wait for no check, because an undecided one would then stop the catalog's own repair.
+// operator.
 func (l *Loop) repairCatalogState(r *replica) {
-	r.raft.WithholdSnapshots(0)
 	if r.raft.GetHardState().Diverged && r.machine.rebuild == nil {
 		RebuildReplica{Group: r.group, Request: &request.Request{}}.handle(l)
 	}

@@ -15,17 +15,27 @@ const rebuildAdvice = "find the non-determinism in Apply or Restore, then run te
 
 func (l *Loop) startHashChecks(r *replica) {
 	e := &l.environment
-	r.raft.WithholdSnapshots(0)
+	// An undecided check must not stop the catalog's own repair.
+	r.raft.RequireSnapshotRelease(r.group.HasHash && r.id != wire.CatalogGroup)
+	r.snapshots.checkIndex, r.snapshots.savedCheckIndex = 0, 0
 	if r.group.HasHash {
 		r.machine.detector = divergence.NewDetector(e.Host, e.ElectionTimeout, e.Now)
 		r.machine.detector.SkipsIdleChecks = r.id == wire.CatalogGroup
-		r.raft.WithholdSnapshots(1)
 		if r.id != wire.CatalogGroup || r.raft.GetCommit() > 0 { // a new replica of the catalog has loaded no state
-			r.machine.detector.HandleRestore()
+			r.machine.detector.HandleRestore(r.raft.GetSnapshot().IsUnconfirmedCopy)
 		}
 	}
 	if r.raft.GetHardState().Diverged {
 		l.haltDiverged(r, "in an earlier run")
+	}
+}
+
+// restartHashChecks follows the success of work.
+func (r *replica) restartHashChecks(work *task.Restore) {
+	r.machine.detector.HandleRestore(work.Snapshot.IsUnconfirmedCopy)
+	r.snapshots.checkIndex = 0
+	if !work.KeepsState && r.isCurrentSnapshot(&work.Snapshot) {
+		r.snapshots.checkIndex = work.Snapshot.Position.Index + 1
 	}
 }
 
@@ -35,21 +45,16 @@ func (r *replica) hasValidState() bool {
 }
 
 func (l *Loop) maintainHashChecks(r *replica) {
+	l.advanceRelease(r)
+	l.compareStateHash(r)
+	l.requestHashCheck(r)
+}
+
+// requestHashCheck appends a check, or asks the leader for one, if one is due.
+func (l *Loop) requestHashCheck(r *replica) {
 	detector := r.machine.detector
 	now := l.environment.Now
-	l.compareStateHash(r)
-	var neededIndex uint64
-	var witnesses []wire.HostID
-	if r.raft.IsSnapshotNeeded() {
-		neededIndex = r.raft.GetSnapshot().Position.Index
-		witnesses = r.raft.ListCaughtUpQuorum()
-		for _, link := range r.raft.GetLinks() {
-			if r.raft.HasRequestedRepair(link.Host) {
-				detector.ForgetHost(link.Host)
-			}
-		}
-	}
-	r.raft.WithholdSnapshots(detector.ReleaseSnapshots(neededIndex, witnesses, now) + 1)
+	detector.AwaitCheck(l.getAwaitedCheckIndex(r))
 	isLeader := r.raft.IsServingLeader()
 	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.IsReplaying()
 	switch {
@@ -65,6 +70,7 @@ func (l *Loop) maintainHashChecks(r *replica) {
 
 func (l *Loop) handleStateHashed(event task.StateHashed) {
 	if r := l.findRunning(event.Group); r != nil && r.hasValidState() {
+		event.Hash.IsUnconfirmedCopy = r.group.HasHash && r.machine.detector.IsUnconfirmedCopy()
 		sendToMembers(r, event.Hash)
 		l.recordHash(r, l.environment.Host, event.Hash)
 	}
@@ -88,13 +94,12 @@ func (l *Loop) publishConfirmation(r *replica) {
 	case r.raft.IsServingLeader() && len(r.raft.GetLinks()) == 0: // the only member appends no check
 		confirmation = divergence.ConfirmationComplete
 	default:
-		confirmation = r.machine.detector.GetConfirmation(l.environment.Now)
+		confirmation = r.machine.detector.GetConfirmation()
 	}
 	r.group.HashConfirmation.Store(uint32(confirmation))
 }
 
 func (l *Loop) compareStateHash(r *replica) {
-	defer l.publishConfirmation(r)
 	switch verdict, index := r.machine.detector.TakeVerdict(r.raft.GetMembership().Voters, l.environment.Now); {
 	case !r.hasValidState():
 	case verdict == divergence.VerdictDiverged:
@@ -106,6 +111,9 @@ func (l *Loop) compareStateHash(r *replica) {
 			Err: fmt.Errorf("state hashes at index %d: %s on the wrong replicas", index, rebuildAdvice),
 		})
 	}
+	l.resolveCandidate(r)
+	l.updateOffers(r)
+	l.publishConfirmation(r)
 }
 
 func (l *Loop) haltDiverged(r *replica, occasion string) {

@@ -114,6 +114,7 @@ func (l *Loop) stopReplica(r *replica, isRemoved bool) {
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)
 	l.setReplayChunkSize(r, 0)
+	l.discardCandidate(r)
 	r.snapshots.isSaving = false
 	r.snapshots.isRequested = false
 	group := r.group

@@ -64,7 +64,7 @@ func (r *replica) finishRestore(work *task.Restore) {
 		r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
 	}
 	if r.machine.detector != nil {
-		r.machine.detector.HandleRestore()
+		r.restartHashChecks(work)
 	}
 	r.calls.HandleApplied(false, false) // a rebuild need not advance the applied index
 }

@@ -21,8 +21,14 @@ type snapshots struct {
 	isQueued, isSaving bool
 	// isSaveObsolete says that the state of the save in progress is being replaced.
 	isSaveObsolete bool
-	// saved is the replica's own snapshot while that is on its way to the log.
-	saved *storedSnapshot
+	// candidate is the replica's own snapshot while that waits for its confirmation, and saved while it is on its way to the log.
+	candidate *snapshotCandidate
+	saved     *storedSnapshot
+	// savedCheckIndex and checkIndex are the task.SaveSnapshot.CheckIndex of saved and of the stored snapshot. checkIndex
+	// is zero unless the state machine has taken or restored that snapshot in this run.
+	savedCheckIndex, checkIndex uint64
+	// confirmationTime is how long the last candidate has waited. It counts toward compactionDelay.
+	confirmationTime time.Duration
 	// isRequested and isDamaged make a snapshot due whatever the size of the log.
 	isRequested, isDamaged bool
 	// retryAt delays the next save after a failed save or transfer, and fetchRetryAt the next transfer after a failed one.
@@ -47,7 +53,7 @@ type snapshots struct {
 
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
-	return s.compactIndex != 0 || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil
+	return s.compactIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil
 }
 
 type saveScheduler struct {
@@ -81,16 +87,16 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.snapshots.stream.lastIndex) {
 		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
 		r.extendCompactionToSnapshot()
-		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout)
+		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout) - s.confirmationTime
 	}
 	switch {
-	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce:
+	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce || l.isCompactionWithheld(r):
 	case r.applier.hasDatabase && !l.retainLogForMembers(r),
 		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
 		l.releaseLog(r)
 	}
 	l.compactReleasedLog(r)
-	isDue := logBytes >= l.getSnapshotLogBytes(r.id, current) && !l.isBackingOff(r)
+	isDue := (logBytes >= l.getSnapshotLogBytes(r.id, current) || r.hasOutdatedProvenance()) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot.
 		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= minCheckpointInterval.ToDuration(e.ElectionTimeout)
@@ -140,7 +146,7 @@ func (l *Loop) canSnapshot(r *replica) bool {
 	r.adoptBypassed()
 	s := &r.snapshots
 	a := &r.applier
-	if r.group == nil || s.isSaving || r.stored.hasSnapshot() || l.environment.Now < s.retryAt {
+	if r.group == nil || s.isSaving || s.candidate != nil || r.stored.hasSnapshot() || l.environment.Now < s.retryAt {
 		return false
 	}
 	current := r.raft.GetSnapshot()
@@ -213,16 +219,16 @@ func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
 			r.calls.FailSnapshotOperations(fmt.Errorf("snapshot at index %d: %w", work.Snapshot.Position.Index,
 				work.Err))
 		}
-	case r == nil || r.snapshots.isSaveObsolete || !r.canStoreSnapshot(&work.Snapshot):
+	case r == nil:
 		l.removeSnapshotFile(work.Group.ID, work.Snapshot.File)
 	default:
-		l.stats.SnapshotsSaved.Add(1)
-		r.snapshots.appendedBytes = work.AppendedBytes
-		r.snapshots.saved = &storedSnapshot{
-			snapshot: work.Snapshot, inline: work.Inline, repairsDamage: work.RepairsDamage, trailingCount: work.TrailingCount,
+		r.snapshots.candidate = &snapshotCandidate{
+			SaveSnapshot: work, savedAt: l.environment.Now,
 			skipped: r.group.Feed.ListSkipped(work.Snapshot.Position.Index, r.group.RestoredIndex.Load()),
 		}
-		r.stored.pending = r.snapshots.saved
+		if l.resolveCandidate(r); r.snapshots.candidate != nil {
+			l.requestHashCheck(r)
+		}
 	}
 }
 
@@ -249,7 +255,10 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 		s.stateBytes = stored.snapshot.Size
 		s.isRequested = false // whoever needs a later one asks again
 	}
+	s.checkIndex = s.savedCheckIndex
 	if stored != s.saved {
+		s.checkIndex, s.confirmationTime = 0, 0
+		l.discardCandidate(r)
 		r.handleSnapshotReceived(stored.snapshot.Position.Index)
 	}
 	s.saved = nil
@@ -275,6 +284,8 @@ func (l *Loop) ensureSnapshot(group wire.GroupID, index uint64) (isStored bool, 
 	case isBusy && r.applier.hasDatabase: // a checkpoint may be about to replace current
 	case current.Position.Index >= index && !needsReplacement:
 		return true, nil
+	case r.snapshots.candidate != nil:
+		return false, l.resolveCandidateForCall(r)
 	case needsReplacement && r.applier.err != nil:
 		return false, r.applier.err
 	case r.isDatabaseAhead() && (r.raft.IsLeaderOverdue() || r.raft.IsRemoved()):

@@ -15,7 +15,7 @@ func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link
 	}
 	switch {
 	case !r.canStoreSnapshot(offered) || !r.acceptsSnapshots() || e.DiskFaulty || e.Now < r.snapshots.fetchRetryAt:
-	case r.declineOffer(offered):
+	case r.declineOffer(offered) || e.IsProtocol6Finalized && r.keepsDisputedState(offered):
 	case l.hasSpaceForSnapshot(r, offered):
 		r.snapshots.space.hasRefusedOffer = false
 		l.receiver.Enqueue(r.id, &r.raft, offered, source)
@@ -39,6 +39,7 @@ func (l *Loop) handleChunkWritten(work *task.WriteChunk) {
 		l.removeSnapshotFile(r.id, work.Snapshot.File)
 	default:
 		l.stats.SnapshotsReceived.Add(1)
+		work.Snapshot.Provenance = l.getReceivedProvenance(r, work.Snapshot.Provenance)
 		r.stored.pending = &storedSnapshot{
 			snapshot: work.Snapshot, inline: work.Inline,
 			repairsDamage: r.raft.NeedsRepair(), discardsLog: r.raft.InstallSnapshot(&work.Snapshot),

@@ -21,6 +21,7 @@ var stateMachineDefects = []defect{
 	{"database does not prove a commit", "loop/database.go", "r.raft.RestoreCommit(d.index)", ""},
 	{"database of another lineage is resumed", "loop/database.go", "d.lineage == lineage ||", "true ||"},
 	{"hash verdict is not stored", "loop/divergence.go", "r.raft.SetDiverged(true)", ""},
-	{"hash check does not precede an offer", "raft/state_machine.go", "r.offers.withheldIndex == 0 ||", "true ||"},
-	{"hash dispute does not withhold a snapshot", "divergence/release.go", "case d.IsDisputed():", "case false:"},
+	{"hash check does not precede an offer", "raft/state_machine.go", "!r.offers.requiresRelease ||", "true ||"},
+	{"hash dispute does not withhold a snapshot", "divergence/release.go",
+		"checkIndex <= d.release.releasedIndex && !d.IsDisputed()", "checkIndex <= d.release.releasedIndex || d.IsDisputed()"},
 }

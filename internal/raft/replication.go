@@ -248,7 +248,7 @@ func (r *Replica) sendOffer(f *follower) {
 		return
 	}
 	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{
-		Snapshot: r.snapshot, Starts: r.listStartsToMatch(f, r.snapshot.Position.Term),
+		Snapshot: r.describeOffer(), Starts: r.listStartsToMatch(f, r.snapshot.Position.Term),
 	})
 }
 

@@ -9,8 +9,10 @@ import (
 // offers controls whether a leader offers its snapshot.
 type offers struct {
 	neededAt time.Duration // the last time that a follower needed the snapshot
-	// withheldIndex, if not zero, is the lowest index of a snapshot that is not offered.
-	withheldIndex uint64
+	// requiresRelease says that an unconfirmed snapshot is offered only while isReleased is set.
+	requiresRelease bool
+	// These describe the stored snapshot.
+	isConfirmed, isReleased bool
 }
 
 // prepareOffer records that a follower needs the snapshot, and reports whether it can be offered now.
@@ -19,14 +21,34 @@ func (r *Replica) prepareOffer() bool {
 	if r.snapshot.IsCheckpoint {
 		r.snapshotRequested = true
 	}
-	return r.CanSendSnapshot() && (r.offers.withheldIndex == 0 || r.snapshot.Position.Index < r.offers.withheldIndex)
+	return r.CanSendSnapshot() && (!r.offers.requiresRelease || r.IsSnapshotConfirmed() || r.offers.isReleased)
+}
+
+// describeOffer returns the stored snapshot without the provenance that is local to this replica.
+func (r *Replica) describeOffer() wire.Snapshot {
+	snapshot := r.snapshot
+	snapshot.Provenance = wire.Provenance{IsConfirmed: r.IsSnapshotConfirmed() && r.environment.IsProtocol6Finalized}
+	return snapshot
 }
 
 // CanSendSnapshot reports whether another replica may restore the stored snapshot.
-func (r *Replica) CanSendSnapshot() bool { return r.snapshot.HasState() && !r.state.Diverged }
+func (r *Replica) CanSendSnapshot() bool {
+	return r.snapshot.HasState() && (!r.state.Diverged || r.snapshot.FollowsDivergence)
+}
 
-// WithholdSnapshots stops the offers of snapshots at or after index. Zero lifts the restriction.
-func (r *Replica) WithholdSnapshots(index uint64) { r.offers.withheldIndex = index }
+// IsSnapshotConfirmed reports whether the stored snapshot was confirmed before it was stored, or by ConfirmSnapshot.
+func (r *Replica) IsSnapshotConfirmed() bool { return r.snapshot.IsConfirmed || r.offers.isConfirmed }
+
+// ConfirmSnapshot records, in memory, that a majority's hash covers the stored snapshot.
+func (r *Replica) ConfirmSnapshot() { r.offers.isConfirmed = true }
+
+// RequireSnapshotRelease sets whether the offers of an unconfirmed snapshot wait for SetSnapshotReleased.
+func (r *Replica) RequireSnapshotRelease(isRequired bool) {
+	r.offers.requiresRelease, r.offers.isReleased = isRequired, false
+}
+
+// SetSnapshotReleased sets whether the stored snapshot is offered although it is unconfirmed.
+func (r *Replica) SetSnapshotReleased(isReleased bool) { r.offers.isReleased = isReleased }
 
 // IsSnapshotNeeded reports whether a follower has needed the snapshot within the last election timeout.
 func (r *Replica) IsSnapshotNeeded() bool {

@@ -130,7 +130,10 @@ func (r *Replica) DescribeSnapshot(index uint64) wire.Snapshot {
 func (r *Replica) GetSnapshot() *wire.Snapshot { return &r.snapshot }
 
 // SetSnapshot records that snapshot is durable.
-func (r *Replica) SetSnapshot(snapshot *wire.Snapshot) { r.snapshot = *snapshot }
+func (r *Replica) SetSnapshot(snapshot *wire.Snapshot) {
+	r.snapshot = *snapshot
+	r.offers.isConfirmed, r.offers.isReleased = false, false
+}
 
 // InstallSnapshot takes a snapshot that another replica made. It reports whether the log conflicted with the snapshot,
 // or ended before it, and was discarded. Otherwise the caller must not store the snapshot if the replica is halted.

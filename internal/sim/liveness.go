@@ -280,6 +280,9 @@ func (w *world) findUnsettledMember(g *groupRecord) string {
 			return fmt.Sprintf("host %d has applied %d of %d, with %+v",
 				voter.Host, r.handle.AppliedIndex.Load(), g.getCommit(), view.State)
 		}
+		if r.process.loop.IsAwaitingConfirmation(r.handle) {
+			return fmt.Sprintf("the snapshot of host %d is unconfirmed", voter.Host)
+		}
 	}
 	for _, id := range g.membership.NonVoters {
 		if r := w.hosts[id-1].getReplica(g); r == nil || r == leader || r.handle.AppliedIndex.Load() != g.getCommit() {

@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// A diverged replica supplies no snapshot, so only its log can pass committed entries on.
+// A diverged replica supplies no snapshot of its own, so its log must pass committed entries on.
 func TestDivergedReplicaKeepsItsLogWhileItHasSpace(t *testing.T) {
 	runDatabaseCluster(t, func(t *testing.T, c *databaseCluster) {
 		const entryCount, entryBytes = 72, 1 << 20 // more than the 64 MiB that a group may retain
@@ -35,11 +34,6 @@ func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) map[hostID]*delaye
 	machines[3].corruptChecksum()
 	c.commitThrough(1, databaseGroup)
 	c.waitForError(3, databaseGroup, termraft.ErrDiverged)
-	restartHost := func(host hostID) {
-		c.StartHost(host)
-		machines[host] = &delayedHashMachine{}
-		c.startHashedGroup(host, machines[host])
-	}
 	c.StopHost(2)
 	c.GetDisk(3).SetCapacity(volumeBytes)
 	for i := 0; c.GetHost(3).Stats().SnapshotsReceived == 0; i++ {
@@ -53,34 +47,17 @@ func leaveEntriesInDivergedSnapshot(t *testing.T, c *fixture) map[hostID]*delaye
 	time.Sleep(electionTimeout)
 	c.CrashHost(1)
 	c.CrashHost(3)
-	restartHost(3)
-	restartHost(2)
+	machines[3] = c.restartHashedHost(3)
+	machines[2] = c.restartHashedHost(2)
 	time.Sleep(20 * electionTimeout)
 	expectError(t, c.GetGroup(3, databaseGroup).Status().Err, termraft.ErrDiverged)
 	return machines
 }
 
-func TestDivergedReplicaWithholdsASnapshotThatItHasReceived(t *testing.T) {
+func TestGroupCommitsWhileOnlyADivergedReplicaHasItsSnapshot(t *testing.T) {
 	runCluster(t, options{}, func(t *testing.T, c *fixture) {
 		machines := leaveEntriesInDivergedSnapshot(t, c)
-		expected := machines[1].getState()
-		appliedIndex, commitIndex := c.GetGroup(2, databaseGroup).Status().AppliedIndex, c.GetGroup(3, databaseGroup).Status().CommitIndex
-		expectTrue(t, appliedIndex < commitIndex, "host 2 has applied index %d, expected less than %d", appliedIndex, commitIndex)
-		c.StartHost(1)
-		c.startHashedGroup(1, &delayedHashMachine{})
-		time.Sleep(20 * electionTimeout)
-		expectEqual(t, "state of host 2", machines[2].getState(), expected)
+		expectEqual(t, "state of host 2", machines[2].getState(), machines[1].getState())
 		c.commitThrough(2, databaseGroup)
-	})
-}
-
-func TestGroupCommitsWhileOnlyADivergedReplicaHasItsSnapshot(t *testing.T) {
-	knownissue.ExpectFailure(t, "Propose on host 2 returned", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			leaveEntriesInDivergedSnapshot(t, c)
-			if _, err := c.GetGroup(2, databaseGroup).Propose(t.Context(), newPayload(64)); err != nil {
-				t.Errorf("Propose on host 2 returned %v", err)
-			}
-		})
 	})
 }

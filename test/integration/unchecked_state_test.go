@@ -9,55 +9,60 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// compactHashedLog makes host 1 replace its log of databaseGroup with a snapshot.
-func (c *fixture) compactHashedLog() {
-	_, err := c.GetGroup(1, databaseGroup).Snapshot(c.t.Context())
+// compactHashedLog stores a snapshot of databaseGroup on host, and waits for as long as a compaction takes.
+func (c *fixture) compactHashedLog(host hostID) {
+	_, err := c.GetGroup(host, databaseGroup).Snapshot(c.t.Context())
 	requireNoError(c.t, err)
 	time.Sleep(5 * electionTimeout)
 }
 
+func (c *fixture) restartHashedHost(host hostID) *delayedHashMachine {
+	c.StartHost(host)
+	machine := &delayedHashMachine{}
+	c.startHashedGroup(host, machine)
+	return machine
+}
+
 func TestDivergedLeaderSendsNoSnapshotWhileTheOtherVoterIsDown(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 3 has the diverged state", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			machines := c.startHashedMachines()
-			c.StopHost(3)
-			c.commitThrough(1, databaseGroup)
-			time.Sleep(3 * electionTimeout) // for the check of this change
-			c.CrashHost(2)
-			machines[1].corruptChecksum()
-			c.compactHashedLog()
-			c.StartHost(3)
-			receiver := &delayedHashMachine{}
-			c.startHashedGroup(3, receiver)
-			time.Sleep(30 * electionTimeout)
-			expectTrue(t, receiver.getState() != machines[1].getState(), "host 3 has the diverged state")
-		})
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		machines := c.startHashedMachines()
+		c.StopHost(3)
+		c.commitThrough(1, databaseGroup)
+		time.Sleep(3 * electionTimeout) // for the check of this change
+		c.CrashHost(2)
+		machines[1].corruptChecksum()
+		c.compactHashedLog(1)
+		receiver := c.restartHashedHost(3)
+		time.Sleep(30 * electionTimeout)
+		expectEqual(t, "state of host 3", receiver.getState(), machines[2].getState())
+		c.commitThrough(3, databaseGroup)
+		c.restartHashedHost(2)
+		c.waitForError(1, databaseGroup, termraft.ErrDiverged)
 	})
 }
 
 // The leader cannot tell whether its own state or that of host 2 is wrong.
-func TestCorrectLeaderSendsASnapshotAfterItsObjectorHasCrashed(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 3 has received no snapshot", func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			machines := c.startHashedMachines()
-			c.StopHost(3)
-			machines[2].corruptChecksum()
+func TestVoterCatchesUpAfterTheLeadersObjectorHasCrashed(t *testing.T) {
+	runCases(t, options{}, map[string]uint64{"from the log": 0, "from a snapshot": 1}, func(t *testing.T, c *fixture, snapshotCount uint64) {
+		machines := c.startHashedMachines()
+		c.StopHost(3)
+		if snapshotCount > 0 {
 			c.commitThrough(1, databaseGroup)
-			c.compactHashedLog()
-			time.Sleep(15 * electionTimeout)
-			c.expectLog("replicas differ", "host=1")
-			c.CrashHost(2)
-			c.StartHost(3)
-			c.startHashedGroup(3, &delayedHashMachine{})
-			time.Sleep(60 * electionTimeout)
-			receivedCount := c.GetHost(3).Stats().SnapshotsReceived
-
-			c.RestartHost(1) // the documented remedy
-			c.startHashedGroup(1, &delayedHashMachine{})
-			time.Sleep(20 * electionTimeout)
-			c.commitThrough(3, databaseGroup)
-			expectTrue(t, receivedCount > 0, "host 3 has received no snapshot")
-		})
+			c.compactHashedLog(1)
+		}
+		machines[2].corruptChecksum()
+		c.commitThrough(1, databaseGroup)
+		_, err := c.GetGroup(1, databaseGroup).Snapshot(t.Context())
+		expectEqual(t, "refusal to replace a snapshot", err != nil, snapshotCount > 0)
+		time.Sleep(20 * electionTimeout)
+		c.expectLog("replicas differ", "host=1")
+		c.CrashHost(2)
+		receiver := c.restartHashedHost(3)
+		time.Sleep(3 * electionTimeout)
+		c.commitThrough(3, databaseGroup)
+		time.Sleep(electionTimeout)
+		expectEqual(t, "state of host 3", receiver.getState(), machines[1].getState())
+		expectEqual(t, "snapshots received", c.GetHost(3).Stats().SnapshotsReceived, snapshotCount)
 	})
 }
 
