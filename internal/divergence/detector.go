@@ -54,6 +54,8 @@ type Detector struct {
 	// isRequested says that a check is due at once. requestedAt is the time of this replica's last request for one.
 	isRequested bool
 	requestedAt time.Duration
+	// requesters lists the hosts that have asked for a check, and have reported no current hash since.
+	requesters []wire.HostID
 	// isUnconfirmed says that the state has come from a disk or a peer, and that no check has settled it since.
 	isUnconfirmed bool
 	// awaitedIndex is the argument of AwaitCheck. requestCount counts the requests since it rose, or since the restore.
@@ -87,14 +89,17 @@ func (d *Detector) HandleRestore(isUnconfirmedCopy bool) {
 
 // RecordHash records a hash of host, which may be this one, or its request for a check.
 func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Duration) {
+	if hash.Index == 0 || hash.Index >= d.own.Index { // a request can cross the check that answers it
+		d.requesters = slices.DeleteFunc(d.requesters, func(other wire.HostID) bool { return other == host })
+	}
 	if hash.Index == 0 {
-		d.isRequested = true
+		d.requesters = append(d.requesters, host)
 		return
 	}
 	if host == d.host {
 		d.own = hash
 		d.hashedAt = now
-		d.isRequested = false // the requesters get this check too
+		d.requesters = nil // they get this check too
 		d.isAwaited, d.lacksReports = hash.Hash != 0, false
 		if hash.Hash == 0 {
 			d.isUnconfirmed, d.unhashedIndex = false, hash.Index
@@ -228,12 +233,12 @@ func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time
 	hasChanged := appliedIndex > d.own.Index && (appliedIndex > d.seenIndex || !d.SkipsIdleChecks)
 	d.seenIndex = appliedIndex
 	if isLeader && now-d.requestedAt >= d.electionTimeout {
-		isDue = isDue || d.isRequested || hasChanged && now-d.hashedAt >= interval
+		isDue = isDue || d.isRequested || len(d.requesters) > 0 || hasChanged && now-d.hashedAt >= interval
 	}
 	if !isDue {
 		return false
 	}
-	d.isRequested = false
+	d.isRequested, d.requesters = false, nil
 	d.requestedAt = now
 	d.requestCount++
 	return true
