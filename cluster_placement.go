@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
-	"github.com/lorimer-scheduling/termraft/internal/host"
 	planner "github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,7 +16,7 @@ type Placement struct {
 	// Voters lists their hosts. The cluster moves such a group only off a host that is decommissioned.
 	Voters []HostID
 	// VoterCount makes the group managed: the cluster keeps that many voters on running hosts, spread over zones and
-	// evenly over the hosts. It undoes a membership call that conflicts with that, and leaves non-voters alone.
+	// evenly over the hosts. It leaves non-voters alone. A call that changes the voters pins the group; see [Group.AddMember].
 	// A host starts a replica that it gets through [Config].OnUnknownGroup. It stops and deletes one that has moved away.
 	VoterCount int
 }
@@ -40,7 +39,8 @@ func (h *Host) checkPlacement(ctx context.Context, id GroupID, placement Placeme
 }
 
 // SetGroupPlacement changes the placement of a group, from any host. It returns once the catalog has recorded it, and
-// only ctx bounds it. The cluster then moves the group, adding each voter before it removes another.
+// only ctx bounds it. The cluster then moves the group, adding each voter before it removes another. The placement
+// supersedes all earlier membership calls, so it needs a majority of the group's voters too.
 //
 // It fails with [ErrGroupNotFound], or with [ErrInvalidChange] if a host of Voters has not joined or is decommissioned.
 func (h *Host) SetGroupPlacement(ctx context.Context, id GroupID, placement Placement) error {
@@ -58,21 +58,11 @@ func (h *Host) ManageGroup(ctx context.Context, id GroupID) error {
 	return wrapError(h.placeGroup(ctx, id, (*catalog.Agent).ManageGroup), "manage group %d", id)
 }
 
-// PinGroup is [Host.SetGroupPlacement] with the voters that the group has once a move in progress has finished.
+// PinGroup is [Host.SetGroupPlacement] with the voters that the group has once a move in progress has finished. It
+// needs only the catalog.
 func (h *Host) PinGroup(ctx context.Context, id GroupID) error {
 	pinGroup := func(agent *catalog.Agent, id wire.GroupID) *catalog.Call { return agent.PlaceGroup(id, nil, 0) }
 	return wrapError(h.placeGroup(ctx, id, pinGroup), "pin group %d", id)
-}
-
-func init() {
-	host.DeferPin = func(ctx context.Context, publicHost any, id wire.GroupID) (bool, error) {
-		return publicHost.(*Host).deferPin(ctx, id)
-	}
-}
-
-func (h *Host) deferPin(ctx context.Context, id wire.GroupID) (isManaged bool, err error) {
-	records, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.DeferPin(id) })
-	return len(records) > 0, wrapError(err, "defer the pin of group %d", GroupID(id))
 }
 
 func (h *Host) placeGroup(

@@ -9,17 +9,19 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
-	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // AddMember adds the replica on host id as a learner, and returns when that is committed. The leader promotes it to
 // voter once it has caught up. If the promotion makes a majority harder to reach, the learner must first work for two
-// election timeouts without interruption. That host must start the group. A non-voter becomes a learner.
+// election timeouts without interruption. That host must start the group. A non-voter becomes a learner. A voter that a
+// learner was due to replace stays, and that learner becomes an additional voter.
 //
 // Membership calls are idempotent, work on any replica, and have the time bound and the errors of [Group.Propose].
-// They take effect one at a time.
+// They take effect one at a time. Each pins the group, even if it changes no member, so that the cluster does not undo
+// it: a managed group is no longer repaired or balanced until [Host.ManageGroup]. Until an upgrade is finalized, they fail
+// with [ErrUpgradeNotFinalized] for a group that is managed or is moving.
 func (g *Group) AddMember(ctx context.Context, id HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, id))
 }
@@ -40,21 +42,18 @@ func (g *Group) RemoveMember(ctx context.Context, id HostID) error {
 
 // ReplaceMember adds replacement as a learner, and returns when that is committed. Once it has caught up, this or a
 // later leader promotes it and removes old in one change. It fails with [ErrInvalidChange] if replacement is already
-// due to replace another voter. If old is a non-voter, it is removed at once, and a new member becomes a non-voter.
-// If replacement is a voter already, the call only removes old.
+// due to replace another voter, or if another learner is due to replace old; replace that learner instead. If old is a
+// non-voter, it is removed at once, and a new member becomes a non-voter. If replacement is a voter already, the call
+// only removes old.
 func (g *Group) ReplaceMember(ctx context.Context, old, replacement HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAdd, replacement, old))
 }
 
-func init() {
-	host.ReplaceWithoutVoterLoss = func(ctx context.Context, publicGroup any, old, replacement wire.HostID) error {
-		return publicGroup.(*Group).replaceWithoutVoterLoss(ctx, HostID(old), HostID(replacement))
-	}
-}
-
-// replaceWithoutVoterLoss makes the change conditional on the membership that it has checked, and repeats the check if the
-// leader has another one.
-func (g *Group) replaceWithoutVoterLoss(ctx context.Context, old, replacement HostID) error {
+// MoveMember is [Group.ReplaceMember], but never leaves the group with fewer voters: it fails with [ErrInvalidChange] if
+// old and replacement both vote, which the cluster's own moves can cause at any time. If old is no member, it only pins the
+// group. After a concurrent change it makes another attempt, which has its own time bound.
+func (g *Group) MoveMember(ctx context.Context, old, replacement HostID) error {
+	// The change is conditional on the checked membership, and the check is repeated if the leader has another one.
 	for {
 		checked := g.handle.GetView().Membership
 		// Outgoing does not count: both hosts vote during the last step of this replacement, which the caller may be repeating.
@@ -62,11 +61,14 @@ func (g *Group) replaceWithoutVoterLoss(ctx context.Context, old, replacement Ho
 			return slices.ContainsFunc(checked.Voters, func(voter wire.Member) bool { return HostID(voter.Host) == id })
 		}
 		if isVoter(old) && isVoter(replacement) {
-			return host.ErrVoterLoss
+			return fmt.Errorf("%w: hosts %d and %d are both voters, so the group would lose a voter; "+
+				"if that is intended, run `termraft members remove %[2]d` (Group.RemoveMember)", ErrInvalidChange, old, replacement)
 		}
 		err := fmt.Errorf("%w: host %d does not know the members of group %d", ErrInvalidChange, g.host.ID(), g.ID())
-		if index := checked.Position.Index; index != 0 {
+		if index := checked.Position.Index; checked.HasHost(wire.HostID(old)) {
 			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeAdd, index, replacement, old))
+		} else if index != 0 {
+			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeRemove, index, old))
 		}
 		if !errors.Is(err, ErrInvalidChange) {
 			return err
@@ -113,15 +115,32 @@ func (g *Group) newConditionalChange(ctx context.Context, kind wire.ChangeKind, 
 		}
 	}
 	change := wire.MembershipChange{Kind: kind, Host: ids[0], Replaces: ids[1], BaseIndex: baseIndex}
-	call := g.newProposal(wire.EntryMembership, change.AppendTo(nil))
+	call := g.newProposal(wire.EntryMembership, nil) // its deadline includes the lookups below
 	needsAddress := kind == wire.ChangeAdd || kind == wire.ChangeAddNonVoter
 	if err == nil && needsAddress && !g.host.findAddress(ctx, hosts[0]) {
 		err = g.host.newNoAddressError(hosts[0])
 	}
+	if err == nil && kind != wire.ChangePromote {
+		change.IsManual, err = g.canPinWithChange(ctx)
+	}
+	call.Data = change.AppendTo(nil)
 	if err != nil {
 		call.Abort(err)
 	}
 	return call
+}
+
+// canPinWithChange reports whether a change may set wire.MembershipChange.IsManual. It fails if it may not, and the
+// cluster could undo the change.
+func (g *Group) canPinWithChange(ctx context.Context) (canPin bool, err error) {
+	if !g.host.registry.IsProtocol6Finalized() {
+		ctx, cancel := g.host.limitContext(ctx)
+		defer cancel()
+		_, err = g.host.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
+			return agent.CheckManualChange(wire.GroupID(g.ID()))
+		})
+	}
+	return g.host.registry.IsProtocol6Finalized(), err
 }
 
 func (h *Host) newNoAddressError(id HostID) error {
@@ -137,7 +156,7 @@ func (g *Group) changeMembership(ctx context.Context, change *request.Request) e
 	startedAt, requested := change.StartedAt, wire.DecodeMembershipChange(new(wire.NewDecoder(change.Data)))
 	result, err := g.call(ctx, change)
 	if err != nil {
-		return err
+		return g.explainRefusal(err, requested)
 	}
 	if requested.Kind == wire.ChangeAdd || requested.Kind == wire.ChangeAddNonVoter {
 		g.host.agent.Use(func(agent *catalog.Agent) { agent.InviteHost(requested.Host) })
@@ -149,6 +168,20 @@ func (g *Group) changeMembership(ctx context.Context, change *request.Request) e
 		return fmt.Errorf("%w: the change has not finished: %w", ErrApplyTimeout, cause)
 	}
 	return nil
+}
+
+// explainRefusal adds to err the pending replacement that conflicts with change, if this replica knows of one.
+func (g *Group) explainRefusal(err error, change wire.MembershipChange) error {
+	if !errors.Is(err, ErrInvalidChange) || change.Replaces == 0 {
+		return err
+	}
+	for _, learner := range g.handle.GetView().Membership.Learners {
+		if learner.Replaces == change.Replaces && learner.Host != change.Host {
+			return fmt.Errorf("%w: host %d is already due to replace host %d; to use host %d instead, run "+
+				"`termraft members replace %[2]d %[4]d` (Group.ReplaceMember)", err, learner.Host, change.Replaces, change.Host)
+		}
+	}
+	return err
 }
 
 // startPromotion starts the promotion job if a member is ready for it. Most terms never need it.

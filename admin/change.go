@@ -91,8 +91,6 @@ type change struct {
 	shouldWait, force bool
 	finalizesUpgrade  bool
 	timeout           time.Duration
-	// defersPins says that the action changes voters while the catalog does not answer.
-	defersPins bool
 }
 
 func parseChange(request *http.Request, action Action, extraNames ...string) (*change, error) {
@@ -182,7 +180,7 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 	case ActionManageGroups, ActionPinGroups:
 		return h.placeGroups(ctx, c, result)
 	default:
-		return h.changePinnedGroups(ctx, c, result)
+		return h.changeGroups(ctx, c, result)
 	}
 	return nil
 }

@@ -32,8 +32,10 @@ type target struct {
 	id    termraft.GroupID
 	group *termraft.Group
 	err   error
-	// isPinDeferred says that the group is managed, and is pinned once the catalog answers.
-	isPinDeferred bool
+	// isUnchanged says that "groups=all" finds nothing to do in the group. A change of members still pins it.
+	isUnchanged bool
+	// These describe the placement before the change. Neither is set if it is unknown.
+	isManaged, isPinned bool
 }
 
 func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeResult) error {
@@ -41,7 +43,9 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	if err != nil {
 		return err
 	}
+	h.confirmSelection(ctx, c, targets)
 	if err := errors.Join(h.checkHostKnown(ctx, c.host), h.checkHostKnown(ctx, c.replacement)); err != nil {
+		targets = slices.DeleteFunc(targets, func(t *target) bool { return t.isUnchanged && t.err == nil })
 		if len(targets) == 0 || !errors.Is(err, errUnknownHost) {
 			return classifyHostError(err)
 		}
@@ -53,13 +57,18 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	}
 	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
 	earlierRemovals := c.listEarlierRemovals(targets, h.host.ID())
-	changeTargets(targets, func(t *target) error { return h.changeAndDeferPin(ctx, c, t) })
-	h.confirmRemovals(ctx, earlierRemovals)
-	for _, t := range targets {
-		if t.isPinDeferred {
-			result.Pinned = append(result.Pinned, t.id)
+	if c.changesMembers() {
+		if err := h.readPlacements(ctx, c, targets); err != nil {
+			return err
 		}
 	}
+	changeTargets(targets, func(t *target) error {
+		if t.err != nil || t.isUnchanged && !c.changesMembers() {
+			return t.err
+		}
+		return h.changeGroup(ctx, c, t)
+	})
+	h.confirmRemovals(ctx, earlierRemovals)
 	// "groups=all" selects every stopped replica for a deletion, since only the attempt shows whether it is removed.
 	targets = slices.DeleteFunc(targets, func(t *target) bool {
 		return c.isAllGroups && t.group == nil && errors.Is(t.err, errNotRemoved)
@@ -68,7 +77,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		incomplete := slices.Clone(targets)
 		_ = waitUntil(ctx, completionInterval, func() bool { // a timeout leaves targets in incomplete
 			incomplete = slices.DeleteFunc(incomplete, func(t *target) bool {
-				return t.err != nil || c.isComplete(new(t.group.Status()), h.host.ID())
+				return t.err != nil || t.isUnchanged || c.isComplete(new(t.group.Status()), h.host.ID())
 			})
 			return len(incomplete) == 0
 		})
@@ -154,6 +163,13 @@ func isChangePending(err error) bool {
 func (r *ChangeResult) addTargets(targets []*target) {
 	indexByMessage := map[string]int{}
 	for _, t := range targets {
+		if t.isManaged && (t.err == nil || isChangePending(t.err)) {
+			r.Pinned = append(r.Pinned, t.id)
+		}
+		if t.err == nil && t.isUnchanged {
+			r.Unchanged = append(r.Unchanged, t.id)
+			continue
+		}
 		if t.err == nil {
 			r.Succeeded = append(r.Succeeded, t.id)
 			continue
@@ -183,8 +199,10 @@ func (h *handler) selectTargets(c *change) (targets []*target, err error) {
 	switch {
 	case c.isAllGroups:
 		for _, group := range h.host.Groups() {
-			if c.isApplicable(new(group.Status()), h.host.ID()) {
-				targets = append(targets, &target{id: group.ID(), group: group})
+			status := group.Status()
+			isApplicable := c.isApplicable(&status, h.host.ID())
+			if isApplicable || !status.Removed && (c.changesMembers() || c.action == ActionTransfer) {
+				targets = append(targets, &target{id: group.ID(), group: group, isUnchanged: !isApplicable})
 			}
 		}
 		if c.action == ActionDeleteGroup {
@@ -288,7 +306,7 @@ func (h *handler) changeGroup(ctx context.Context, c *change, t *target) (err er
 	case ActionRemoveMember:
 		err = t.group.RemoveMember(ctx, c.host)
 	case ActionReplaceMember:
-		err = c.replaceMember(ctx, t.group)
+		err = c.replaceMember(ctx, t)
 	case ActionSnapshot:
 		_, err = t.group.Snapshot(ctx)
 		return err

@@ -169,7 +169,9 @@ type ChangeResult struct {
 	// Succeeded lists the groups in which the change has taken effect.
 	Succeeded []termraft.GroupID `json:"succeeded"`
 	Failures  []Failure          `json:"failures"`
-	// Pinned lists the managed groups that were pinned, so that the cluster does not undo a change of voters.
+	// Unchanged lists the groups whose majority has confirmed that "groups=all" has nothing to do there.
+	Unchanged []termraft.GroupID `json:"unchanged,omitempty"`
+	// Pinned lists the managed groups that a change of members has pinned, or may have. It is empty without the catalog.
 	Pinned []termraft.GroupID `json:"pinned,omitempty"`
 	// SingleVoter lists those of Succeeded that the change has left with only one voter.
 	SingleVoter []termraft.GroupID `json:"single_voter,omitempty"`

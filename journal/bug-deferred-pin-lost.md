@@ -17,3 +17,5 @@ were considered, and not built:
 - The pin cannot withdraw the move, because the group's leader may have begun it, and earlier releases would apply the pin differently.
 - A pin before the change must be withdrawn if that fails. A lost withdrawal would leave the group without repairs.
 - Members could withhold their reports during the change, but a rebuild and a recovery rely on those reports.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -19,3 +19,5 @@ that the group's voters have not seen counts as later, so [the cluster may undo 
 
 **Rejected.** Recording the membership's index with each placement changes the catalog's state, so replicas of two releases would
 diverge. Comparing only the record's current index misses a placement that reaches the catalog before the group's report.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -18,3 +18,5 @@ undone: `TestDeferredPinOverridesAnEarlierPlacementThatEveryVoterMissed` is expe
 that reaches the catalog first. Letting the pin win there is worse, since a group that is silently pinned is never repaired.
 
 **Rejected.** Letting each receiver raise the version: one that gets the pin late, or again, would undo a later placement.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -15,3 +15,5 @@ the outage, the command does not list the group as pinned. The first version [un
 **Tests.** Those in `test/integration/admin_pinning_test.go`.
 
 **Rejected.** A refusal would break the rule that membership changes need no catalog.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -13,3 +13,5 @@ Skipping only the moves to that host was rejected on paper: the learner can be p
 selected group waits as before, and can take a voter from the others too. Both follow from the code, and were not reproduced.
 
 **Test.** `TestRemovalOfALearnerFromAllGroupsDoesNotWaitForMovesOnOtherHosts`.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -15,3 +15,5 @@ It checks again once the groups are pinned and the catalog has said that their m
 **Cost.** The command is refused in that case, and names `decommission` instead.
 
 **Test.** `TestReplaceBesideAMoveLeavesNoGroupWithFewerVoters`.
+
+**Superseded.** [The pin is now part of the change](manual-changes.md), which replaces this mechanism and closes its remaining cases.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -17,9 +18,6 @@ import (
 )
 
 const changeExitCodes = `Exit codes: 0 done, 1 error, 3 failed or pending in some group. Repeating it is safe.`
-
-// unpinTimeout bounds the work after a failed change, whose own timeout may have passed.
-const unpinTimeout = 3 * time.Second
 
 // groupSelection is the choice between --group and --all-groups.
 type groupSelection struct {
@@ -77,7 +75,6 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	}
 	deadline := time.Now().Add(c.flags.timeout)
 	err = c.sendRequests(command.Context(), clients, statuses, &report)
-	err = errors.Join(err, report.unpinFailedGroups(command.Context(), clients[0]))
 	err = errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
 	if err == nil && c.shouldWait && c.selection.isAll && c.leaving != 0 {
 		return waitForCatalogMove(command, clients, c.leaving, deadline)
@@ -152,79 +149,53 @@ func (c *groupChange) sendRequests(
 		}
 		c.parameters.Set("groups", groups)
 		result, err := client.runChange(ctx, c.action, c.parameters, max(time.Until(deadline), time.Second))
+		var response *responseError
+		if c.selection.isAll && errors.As(err, &response) && response.statusCode == http.StatusNotFound &&
+			findHost(statuses[i], c.getExistingHost()).ID != c.getExistingHost() {
+			continue // checkHosts has found that host elsewhere, and the groups of this one have confirmed that they lack it
+		}
 		if err != nil {
 			return err
 		}
 		removeRetriedFailures(result, attempts)
-		if c.joining != 0 || c.leaving != 0 { // other actions, such as a snapshot, concern each replica
-			report.removeRedundantFailures(result)
-		}
 		if c.selection.isAll || len(result.Succeeded) > 0 || len(result.Failures) > 0 {
 			report.Results = append(report.Results, result)
+		}
+		if c.joining != 0 || c.getExistingHost() != 0 { // other actions, such as a snapshot, concern each replica
+			report.removeRedundantFailures()
 		}
 	}
 	return nil
 }
 
-// removeRedundantFailures removes from the failures of result the groups in which an earlier host has committed the
-// change, or may have. With --all-groups, a replica that has yet to learn of that change attempts it again.
-func (r *changeReport) removeRedundantFailures(result *admin.ChangeResult) {
+// removeRedundantFailures removes the failures of the groups in which another host has committed the change, or may
+// have. With --all-groups, a replica that is cut off, or has yet to learn of that change, attempts it too.
+func (r *changeReport) removeRedundantFailures() {
 	mayHaveChanged := map[termraft.GroupID]bool{}
-	for _, earlier := range r.Results {
-		for _, id := range earlier.Succeeded {
+	for _, result := range r.Results {
+		for _, id := range slices.Concat(result.Succeeded, result.Unchanged) {
 			mayHaveChanged[id] = true
 		}
-		for _, failure := range earlier.Failures {
+		for _, failure := range result.Failures {
 			for _, id := range failure.Groups {
 				mayHaveChanged[id] = mayHaveChanged[id] || failure.Pending
 			}
 		}
 	}
-	for i := range result.Failures {
-		if failure := &result.Failures[i]; !failure.Pending {
-			failure.Groups = slices.DeleteFunc(failure.Groups, func(id termraft.GroupID) bool { return mayHaveChanged[id] })
-		}
-	}
-	result.Failures = slices.DeleteFunc(result.Failures, func(failure admin.Failure) bool { return len(failure.Groups) == 0 })
-}
-
-// unpinFailedGroups lets the cluster manage the groups again that one host has pinned, and another has failed to change.
-func (r *changeReport) unpinFailedGroups(ctx context.Context, client *adminClient) error {
-	hasFailed := map[termraft.GroupID]bool{}
-	for _, result := range r.Results { // a later host's result replaces an earlier one's
-		for _, failure := range result.Failures {
-			for _, id := range failure.Groups {
-				hasFailed[id] = !failure.Pending
+	for _, result := range r.Results {
+		for i := range result.Failures {
+			if failure := &result.Failures[i]; !failure.Pending {
+				failure.Groups = slices.DeleteFunc(failure.Groups, func(id termraft.GroupID) bool { return mayHaveChanged[id] })
 			}
 		}
-		for _, id := range result.Succeeded {
-			delete(hasFailed, id)
-		}
+		result.Failures = slices.DeleteFunc(result.Failures, func(failure admin.Failure) bool { return len(failure.Groups) == 0 })
 	}
-	var ids []termraft.GroupID
-	for _, result := range r.Results {
-		ids = append(ids, slices.DeleteFunc(slices.Clone(result.Pinned), func(id termraft.GroupID) bool { return !hasFailed[id] })...)
-	}
-	if len(ids) == 0 {
-		return nil
-	}
-	managed, err := client.runChange(ctx, admin.ActionManageGroups, url.Values{"groups": {joinValues(ids, ",")}}, unpinTimeout)
-	if err != nil {
-		return fmt.Errorf("groups that were not changed stay pinned: %w", err)
-	}
-	for _, result := range r.Results {
-		result.Pinned = slices.DeleteFunc(result.Pinned, func(id termraft.GroupID) bool { return slices.Contains(managed.Succeeded, id) })
-	}
-	return nil
 }
 
 // formatSelection returns the parameter "groups" for a host, or "" if it has nothing to do. attempts holds the number
 // of hosts that may still be asked for each group of --group, and is decremented for the selected groups.
 func (c *groupChange) formatSelection(status *admin.Status, attempts map[termraft.GroupID]int) string {
 	if c.selection.isAll {
-		if id := c.getExistingHost(); findHost(status, id).ID != id {
-			return ""
-		}
 		return "all"
 	}
 	var ids []termraft.GroupID

@@ -66,3 +66,27 @@ func TestCommandCallsNoHostUnknownWithoutTheCatalog(t *testing.T) {
 	})
 	runOfflineCommand(t, exitFailure, "the catalog is unavailable", "members", "remove", "9", "--all-groups", address)
 }
+
+func TestRemovalIsSentToAHostThatHasNotHeardOfTheMember(t *testing.T) {
+	t.Parallel()
+	current := startScriptedAdmin(t, map[string]any{
+		"status": newScriptedStatus(1, admin.Host{ID: 4}), "remove-member": admin.ChangeResult{HostID: 1, Unchanged: []termraft.GroupID{1}},
+	})
+	stale := startScriptedAdmin(t, map[string]any{
+		"status":        newScriptedStatus(2),
+		"remove-member": admin.ChangeResult{HostID: 2, Failures: []admin.Failure{{Groups: []termraft.GroupID{1, 2}, Error: "no leader"}}},
+	})
+	runOfflineCommand(t, 3, "failed in group 2:", "members", "remove", "4", "--all-groups", "--no-wait", stale, current)
+}
+
+func TestRemovalTrustsNoStoredMembershipOfTheCatalog(t *testing.T) {
+	t.Parallel()
+	address := startScriptedAdmin(t, map[string]any{
+		"status":        newScriptedStatus(1, admin.Host{ID: 4}),
+		"remove-member": admin.ChangeResult{HostID: 1, Succeeded: []termraft.GroupID{1}},
+		"cluster": termraft.ClusterStatus{
+			Catalog: termraft.GroupLocation{Voters: []termraft.HostID{1, 2, 3}}, PartialReason: "the catalog is unavailable",
+		},
+	})
+	runOfflineCommand(t, 3, "keep host 4 running", "members", "remove", "4", "--all-groups", address)
+}

@@ -20,14 +20,20 @@ const vacateTimeout = 2 * time.Second
 
 var errHostHasGroups = errors.New("it is a member of groups that no host of --address runs")
 
+var errCatalogUnconfirmed = errors.New("the catalog has not confirmed that it has no replica there")
+
 // waitForCatalogMove waits until the catalog has left a host that has lost its last replica. An operator switches that
 // host off next, and a few such retirements would otherwise leave the catalog without a majority.
 func waitForCatalogMove(command *cobra.Command, clients []*adminClient, id termraft.HostID, deadline time.Time) error {
 	printNotice := sync.OnceFunc(func() { command.PrintErrf("Waiting until the catalog has moved off host %d.\n", id) })
 	var err error
+	unconfirmedCount := 0
 	pollUntil(command.Context(), deadline, func() bool {
 		err = checkCatalogMoved(command.Context(), clients, id)
-		if err == nil || errors.Is(err, errHostHasGroups) {
+		if errors.Is(err, errCatalogUnconfirmed) {
+			unconfirmedCount++
+		}
+		if err == nil || errors.Is(err, errHostHasGroups) || unconfirmedCount > len(clients) {
 			return true
 		}
 		printNotice()
@@ -49,10 +55,12 @@ func checkCatalogMoved(ctx context.Context, clients []*adminClient, id termraft.
 	switch {
 	case err != nil:
 		return err
+	case cluster.PartialReason != "" && isLocatedOn(cluster.Catalog, id):
+		return fmt.Errorf("the catalog cannot move off it: %s", sanitizeText(cluster.PartialReason))
+	case cluster.PartialReason != "": // cluster.Catalog may be outdated
+		return fmt.Errorf("%w: %s", errCatalogUnconfirmed, sanitizeText(cluster.PartialReason))
 	case len(cluster.Catalog.Voters) > 0 && !isLocatedOn(cluster.Catalog, id):
 		return nil
-	case cluster.PartialReason != "":
-		return fmt.Errorf("the catalog cannot move off it: %s", sanitizeText(cluster.PartialReason))
 	}
 	var recordedGroups []termraft.GroupID
 	for _, group := range cluster.Groups {

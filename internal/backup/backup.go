@@ -60,6 +60,7 @@ type Group struct {
 	storage.ListedGroup
 	Hosts        []wire.HostID
 	Predecessors Predecessors
+	PinnedAt     wire.Position
 	// IsForgotten says that the gatherer's host stores the group, and that any record with its id is that of another group.
 	IsForgotten bool
 }

@@ -141,10 +141,10 @@ func (g *Gatherer) copyGroup(ctx context.Context, group *plannedGroup, writer *s
 		if group.err == nil {
 			g.openCopy(ctx, group)
 			g.waitForFirstCopy(ctx, group)
-			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last)
+			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last, group.PinnedAt)
 			_ = group.answer.Close() // it only ends the stream
 			if group.answer = nil; err == nil {
-				copied.VoterCount = group.VoterCount
+				copied.SetVoterCount(group.VoterCount)
 				g.config.HandleGroup(&copied)
 				return nil
 			}

@@ -87,7 +87,7 @@ type Agent struct {
 	restoreComparison        restoreComparison
 	calls                    []*Call
 	pinReviewAt              time.Duration
-	pinReviewCount           uint64
+	pinReads                 []*pinRead
 	clusterErrText           string
 }
 
@@ -140,6 +140,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.fetchCatalogDelta(observations.NewerPeer)
 	}
 	a.answerCallers()
+	a.answerPinQueries()
 	a.advanceLocalCalls()
 	a.advanceRestoreComparison()
 	a.advanceSwap()

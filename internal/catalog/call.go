@@ -28,6 +28,8 @@ type Call struct {
 	isRoutine bool
 	// hasSentChange says that a request of the call may take effect, whenever the call ends.
 	hasSentChange bool
+	// pinBarrier is nil unless the call sets a placement.
+	pinBarrier *pinBarrier
 	// rebuild is nil unless the call is a RebuildCatalog.
 	rebuild *rebuildCall
 }

@@ -67,13 +67,11 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 		own.State == HostActive && isOwnDirectory && (hasRegistered || isCurrent)
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	isJoining := a.stored.IsNew && a.mayJoinCatalog()
-	hasNewPlacement := slices.ContainsFunc(received.Groups, a.hasUnseenPlacement)
-	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered && !hasNewPlacement {
+	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered {
 		return
 	}
 	revision := a.registry.update(func(content *registryContent) {
 		content.Epoch = received.Epoch
-		content.SeenPlacement = a.stampVersion(received.Version)
 		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
 		if isJoining {
 			content.IsNew = false

@@ -50,6 +50,8 @@ type message struct {
 	Destroy       *destroyRequest              `json:"destroy,omitempty"`
 	Moves         []RecordedMove               `json:"moves,omitempty"`
 	Pins          map[wire.GroupID]deferredPin `json:"pins,omitempty"`
+	PinQuery      *pinQuery                    `json:"pin_query,omitempty"`
+	PinAnswer     *pinAnswer                   `json:"pin_answer,omitempty"`
 }
 
 func (a *Agent) send(host wire.HostID, m *message) {
@@ -194,6 +196,10 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 		a.handleRebuildRequest(from, m.Rebuild)
 	case m.Pins != nil:
 		a.storeDeferredPins(m.Pins)
+	case m.PinQuery != nil:
+		a.handlePinQuery(from, m.PinQuery)
+	case m.PinAnswer != nil:
+		a.handlePinAnswer(m.PinAnswer)
 	case m.Destroy != nil:
 		a.handleDestroyRequest(m.Destroy)
 	case m.Moves != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:

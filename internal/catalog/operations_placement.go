@@ -11,7 +11,8 @@ import (
 )
 
 // PlaceGroup begins a call that records voterCount, or the ascending voters, as a group's placement. With neither, the
-// group keeps the voters that it has after the move in progress.
+// group keeps the voters that it has after the move in progress. Any other placement needs a majority of the group,
+// which orders it after the manual changes.
 func (a *Agent) PlaceGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
 	return a.placeGroup(id, voters, func(*GroupRecord) int { return voterCount })
 }
@@ -29,7 +30,7 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
 		voterCount := getVoterCount(record)
 		isReached := record.Target == nil && record.Move == nil && slices.Equal(record.Voters, voters)
-		// The request is sent even if the group is managed already, so that it voids a deferred pin.
+		// The request is sent even if the group is managed already, so that it voids a deferredPin.
 		hasVoterCount := record.VoterCount == voterCount && (voterCount == 0 || call.hasSentChange)
 		i := slices.IndexFunc(voters, func(id wire.HostID) bool {
 			host, exists := a.client.hosts[id]
@@ -43,6 +44,7 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 		case i >= 0:
 			call.finish(fmt.Errorf("%w: host %d has not joined the cluster, or is being decommissioned",
 				request.ErrInvalidChange, voters[i]))
+		case (voterCount > 0 || len(voters) > 0) && !a.passPinBarrier(call, record):
 		case hasVoterCount && (isReached || slices.Equal(record.Target, voters)):
 			call.finish(nil)
 		default:

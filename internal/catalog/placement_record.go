@@ -40,8 +40,10 @@ type GroupPlacement struct {
 	// VoterCount and Target are as in placement.Group. Target is cleared once the group has those voters.
 	VoterCount int           `json:"voter_count,omitempty"`
 	Target     []wire.HostID `json:"target,omitempty"`
-	// PlacementVersion is the version of the state at the last request that set them.
+	// PlacementVersion is the version of the state at the last request or manual change that set them.
 	PlacementVersion uint64 `json:"placement_version,omitempty"`
+	// IsPinnedByChange says that this was a manual change.
+	IsPinnedByChange bool `json:"pinned_by_change,omitempty"`
 	// Move is the move in progress. A group's leader may have been asked for it, so it is never withdrawn: it ends with
 	// a later membership. Only a removal is replaced by another move before it has begun.
 	Move *RecordedMove `json:"move,omitempty"`
@@ -87,11 +89,44 @@ func (r *GroupRecord) fitsMove(move placement.Move) bool {
 	return (move.Remove == 0 || r.hasHost(move.Remove)) && !slices.Contains(r.Voters, move.Add)
 }
 
+// followManualChange pins the group if Members shows a manual change that previous lacks. A move that was planned from
+// previous can no longer begin, and any later one is planned from the pinned record.
+func (r *GroupRecord) followManualChange(previous *Members, version uint64) {
+	if r.Index == 0 { // the first report after a recovery may be of an uncommitted membership, which describes no pin
+		r.PinnedAt = previous.PinnedAt
+	}
+	if r.PinnedAt.IsNewerThan(previous.PinnedAt) {
+		r.VoterCount, r.Target = 0, nil
+		r.PlacementVersion, r.IsPinnedByChange = version, true
+	}
+}
+
+// isManualRemoval reports whether host, which previous lists and r does not, was removed without a move.
+func (r *GroupRecord) isManualRemoval(previous *GroupRecord, host wire.HostID) bool {
+	return previous.Move == nil && previous.VoterCount == 0 || r.IsPinnedByChange && !slices.Contains(r.Departed, host)
+}
+
+// listExcludedHosts returns the hosts that no move may add, because manual changes have removed them, and the last one
+// followed the start of a decommission that moves the group.
+func (r *GroupRecord) listExcludedHosts(hosts []HostRecord) []wire.HostID {
+	isLeavingSinceEarlier := func(id wire.HostID) bool {
+		host := findHost(hosts, id)
+		return host.IsLeaving && host.LeavingVersion < r.PlacementVersion
+	}
+	if r.IsPinnedByChange && slices.ContainsFunc(r.ListHosts(), isLeavingSinceEarlier) {
+		return r.RemovedHosts
+	}
+	return nil
+}
+
 // followMembership updates the placement after Members has replaced previous.
 func (r *GroupRecord) followMembership(previous *Members) {
 	departed := slices.Clone(r.Departed)
-	if r.Move != nil || r.VoterCount > 0 {
-		departed = append(departed, previous.ListHosts()...)
+	for _, host := range previous.ListHosts() {
+		isMoved := r.Move != nil && (!r.IsPinnedByChange || host == r.Move.Add || host == r.Move.Remove)
+		if isMoved || r.VoterCount > 0 {
+			departed = append(departed, host)
+		}
 	}
 	r.Departed = slices.DeleteFunc(sortHosts(departed), r.hasHost)
 	if r.Move != nil && (r.Lineage != r.Move.Lineage || !r.hasOutgoingVoters() && !r.hasLearner(r.Move.Add)) {
@@ -140,7 +175,7 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 	for _, r := range groups {
 		group := placement.Group{
 			ID: r.ID, Voters: r.Voters, NonVoters: r.NonVoters, Learners: r.Learners, VoterCount: r.VoterCount,
-			Target: r.Target,
+			Target: r.Target, Excluded: r.listExcludedHosts(hosts),
 		}
 		switch {
 		case r.isMoveWaiting() && r.Move.Add != 0:

@@ -138,6 +138,9 @@ type Members struct {
 	Others    []wire.HostID  `json:"others,omitempty"`
 	Learners  []wire.Learner `json:"learners,omitempty"`
 	NonVoters []wire.HostID  `json:"non_voters,omitempty"`
+	// These are the fields of wire.Membership. Only a finalized cluster sets them.
+	PinnedAt     wire.Position `json:"pinned_at,omitzero"`
+	RemovedHosts []wire.HostID `json:"removed_hosts,omitempty"`
 }
 
 func describeMembership(membership *wire.Membership, isCommitted bool) Members {
@@ -147,6 +150,7 @@ func describeMembership(membership *wire.Membership, isCommitted bool) Members {
 	}
 	if isCommitted {
 		members.Index = membership.Position.Index
+		members.PinnedAt, members.RemovedHosts = membership.PinnedAt, membership.RemovedHosts
 	}
 	for _, host := range membership.ListHosts() {
 		if slices.ContainsFunc(membership.Voters, func(voter wire.Member) bool { return voter.Host == host }) {

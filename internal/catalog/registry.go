@@ -126,10 +126,10 @@ type registryContent struct {
 	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
 	// OutdatedLineages holds the lineages of the kept logs that are older than a destroyed group with their id.
 	OutdatedLineages map[wire.GroupID]uint64 `json:"outdated_lineages,omitempty"`
-	// DeferredPins holds the pins that the catalog has yet to record.
+	// DeferredPins holds the pins of protocol version 5 that the catalog has yet to record.
 	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
-	// SeenPlacement has a version of the catalog as its Epoch, which covers every placement of this host's groups that it has seen.
-	SeenPlacement wire.CatalogStamp `json:"seen_placement,omitzero"`
+	// PlacedGroups holds this host's groups for which GroupRecord.isPlaced holds, until protocol version 6 is finalized.
+	PlacedGroups map[wire.GroupID]bool `json:"placed_groups,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

@@ -244,6 +244,7 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 			r.record = record
 			r.recordAt = a.now
 			a.forgetRestoredVoterCount(r)
+			a.storePlacedGroup(record)
 			a.reconcileReplica(r)
 		}
 	}

@@ -29,7 +29,7 @@ func (s *State) putGroup(record GroupRecord) {
 		s.replicaCounts[host]--
 		if s.replicaCounts[host] == 0 && record.State == GroupCreated {
 			s.setVacated(host, true)
-			s.setCordoned(host, previous.Move == nil && previous.VoterCount == 0)
+			s.setCordoned(host, record.isManualRemoval(&previous, host))
 		}
 	}
 	for _, host := range record.ListHosts() {
@@ -185,6 +185,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	}
 	record.State = GroupCreated
 	record.Members = reported.Members
+	record.followManualChange(&previous, s.Version)
 	record.followMembership(&previous)
 	if s.rules.hasProtocol5Rules() {
 		record.recordFormerOthers(&previous)

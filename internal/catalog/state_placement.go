@@ -111,7 +111,7 @@ func (s *State) placeGroup(a *action) {
 	}
 	record.VoterCount = a.VoterCount
 	record.Target = a.Voters
-	record.PlacementVersion = s.Version
+	record.PlacementVersion, record.IsPinnedByChange = s.Version, false
 	record.dropReachedTarget()
 	s.putGroup(record)
 }
@@ -181,10 +181,9 @@ func (s *State) copyRecords(earlier []*GroupRecord) records {
 
 // needPlacement reports whether the placement job has anything to watch.
 func (r *records) needPlacement() bool {
-	isPlaced := func(g *GroupRecord) bool { return g.VoterCount > 0 || g.Target != nil || g.Move != nil }
 	isWatched := func(h HostRecord) bool {
 		return !h.IsDecommissioned && (h.IsLeaving || h.Availability != placement.Live)
 	}
 	return !r.isCollectingHostReports &&
-		(r.hasStrandedReplicas || slices.ContainsFunc(r.groups, isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
+		(r.hasStrandedReplicas || slices.ContainsFunc(r.groups, (*GroupRecord).isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
 }

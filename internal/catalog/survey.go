@@ -31,8 +31,6 @@ type surveyRequest struct {
 	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
 	// Swap asks a member of the catalog whether these groups still need the asker's votes.
 	Swap *swapRequest `json:"swap,omitempty"`
-	// IsForPin asks for surveyAnswer.SeenPlacement.
-	IsForPin bool `json:"for_pin,omitempty"`
 	// DeltaSince asks for the catalog delta after that epoch.
 	DeltaSince *uint64 `json:"news_since,omitempty"`
 	// IsInvitation lets an empty host join whatever its Peers are. An earlier release reads wire.CatalogMessage.IsConfirmed.
@@ -55,8 +53,6 @@ type surveyAnswer struct {
 	RestoreComparison *restoreComparisonAnswer `json:"restore_comparison,omitempty"`
 	// IsSwapUnneeded says that no group of surveyRequest.Swap needs the asker's vote any more.
 	IsSwapUnneeded bool `json:"swap_unneeded,omitempty"`
-	// SeenPlacement is that of registryContent.
-	SeenPlacement wire.CatalogStamp `json:"seen_placement,omitzero"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -98,8 +94,6 @@ type surveys struct {
 	invitations map[wire.HostID]*survey
 	// hasInvitedLearners says that inviteRecoveredLearners has run.
 	hasInvitedLearners bool
-	// seenPlacement is the latest surveyAnswer.SeenPlacement of any host.
-	seenPlacement wire.CatalogStamp
 }
 
 // survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
@@ -145,9 +139,6 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 		a.storeInventoryAnswer(c, m.SurveyAnswer)
 		a.storeRestoreComparison(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
-		if m.SurveyAnswer.SeenPlacement.IsNewerThan(a.surveys.seenPlacement) {
-			a.surveys.seenPlacement = m.SurveyAnswer.SeenPlacement
-		}
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {
 		probed := a.getContact(answer.RunningHost)
@@ -212,9 +203,6 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.Swap != nil && a.server.state != nil {
 		m.SurveyAnswer.IsSwapUnneeded = a.server.state.isSwapUnneeded(from, request.Swap)
-	}
-	if request.IsForPin {
-		m.SurveyAnswer.SeenPlacement = a.stored.SeenPlacement
 	}
 	if request.Inventory != nil {
 		a.answerInventory(m, request.Inventory)

@@ -43,8 +43,8 @@ func (h *Host) getIncarnation() (incarnation uint64) {
 // DescribeBackupGroup returns what a backup needs of the catalog's record.
 func DescribeBackupGroup(record *catalog.GroupRecord) backup.Group {
 	return backup.Group{
-		ListedGroup: storage.ListedGroup{ID: record.ID, VoterCount: record.VoterCount},
-		Hosts:       record.ListHosts(), Predecessors: backup.Predecessors{IsKnown: true, Lineages: record.DestroyedLineages},
+		ListedGroup: storage.ListedGroup{ID: record.ID, VoterCount: record.VoterCount}, PinnedAt: record.PinnedAt,
+		Hosts: record.ListHosts(), Predecessors: backup.Predecessors{IsKnown: true, Lineages: record.DestroyedLineages},
 	}
 }
 

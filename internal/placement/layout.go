@@ -208,7 +208,8 @@ func (h *host) hasSpaceFor(g *group) bool {
 
 // canAdd reports whether the planner may choose h as a further voter of g.
 func (g *group) canAdd(h *host) bool {
-	return h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g) && (!g.avoidsSpares || !h.isUnusedSpare())
+	return h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g) && (!g.avoidsSpares || !h.isUnusedSpare()) &&
+		!slices.Contains(g.Excluded, h.ID)
 }
 
 // isWorkingOn reports whether the replica of g on h counts towards a majority.

@@ -64,6 +64,8 @@ type Group struct {
 	// moves only off leaving hosts.
 	VoterCount int
 	Target     []wire.HostID
+	// Excluded lists hosts that the planner must not choose as destinations.
+	Excluded []wire.HostID
 	// FinalVoters, if set, is where the unfinished optional moves of the previous plan lead. Small clusters ignore it.
 	FinalVoters []wire.HostID
 	// IsForming says that Voters have been chosen, but have not created the group, so that it cannot move yet.

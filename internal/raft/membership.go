@@ -6,6 +6,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+// maxRemovedHosts bounds wire.Membership.RemovedHosts.
+const maxRemovedHosts = 16
+
 // canChangeMembership reports whether the leader has committed in its own term and finished the previous change.
 func (r *Replica) canChangeMembership() bool {
 	return r.commit >= max(r.leadership.firstIndex, r.membership.Position.Index) && !r.membership.IsJoint()
@@ -39,13 +42,13 @@ func (r *Replica) planChange(data []byte) (wire.Membership, wire.RejectionReason
 }
 
 // proposeChange appends the membership that results from the MembershipChange in entry, or an empty entry if the
-// change is already in effect.
+// change is already in effect and is not manual.
 func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	next, reason := r.planChange(entry.Data)
 	switch {
 	case reason != wire.RejectionNone:
 	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners) &&
-		slices.Equal(next.NonVoters, r.membership.NonVoters) && !next.Destroyed:
+		slices.Equal(next.NonVoters, r.membership.NonVoters) && !next.Destroyed && next.PinnedAt == r.membership.PinnedAt:
 		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
 	default:
 		r.appendMembership(next, entry.Origin)
@@ -58,6 +61,7 @@ func (r *Replica) cloneMembership() wire.Membership {
 		Lineage: r.membership.Lineage,
 		Voters:  slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
 		NonVoters: slices.Clone(r.membership.NonVoters),
+		PinnedAt:  r.membership.PinnedAt, RemovedHosts: slices.Clone(r.membership.RemovedHosts),
 	}
 }
 
@@ -81,8 +85,29 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 		}
 		isValid = true
 	}
+	if change.IsManual {
+		r.recordManualChange(&next, change)
+	}
 	isCurrent := change.BaseIndex == 0 || change.BaseIndex == r.membership.Position.Index
 	return next, isValid && isCurrent && len(next.Voters) > 0
+}
+
+// recordManualChange sets the fields of next that keep the placement job from undoing change.
+func (r *Replica) recordManualChange(next *wire.Membership, change wire.MembershipChange) {
+	next.PinnedAt = r.getNextPosition()
+	removed := change.Host
+	if change.Kind == wire.ChangeAdd {
+		removed = change.Replaces
+	}
+	hosts := slices.DeleteFunc(next.RemovedHosts, func(host wire.HostID) bool { return host == change.Host || host == removed })
+	if removed != 0 {
+		hosts = append(hosts, removed)
+	}
+	next.RemovedHosts = hosts[max(0, len(hosts)-maxRemovedHosts):]
+}
+
+func (r *Replica) getNextPosition() wire.Position {
+	return wire.Position{Index: r.log.last + 1, Term: r.state.Term}
 }
 
 func findLearner(membership *wire.Membership, host wire.HostID) int {
@@ -90,6 +115,7 @@ func findLearner(membership *wire.Membership, host wire.HostID) int {
 }
 
 func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid bool) {
+	isOtherReplacement := func(learner wire.Learner) bool { return learner.Replaces == replaces && learner.Host != host }
 	switch {
 	case host == 0 || host == replaces:
 		return false
@@ -97,7 +123,10 @@ func addHost(membership *wire.Membership, host, replaces wire.HostID) (isValid b
 		return membership.HasHost(host) // the replacement has finished
 	case findHost(membership.Voters, host) >= 0:
 		removeHost(membership, replaces)
+		cancelReplacement(membership, host)
 		return true
+	case replaces != 0 && slices.ContainsFunc(membership.Learners, isOtherReplacement):
+		return false // one learner replaces a voter, and a second would become an additional voter
 	case slices.Contains(membership.NonVoters, replaces):
 		removeHost(membership, replaces)
 		if !membership.HasHost(host) {
@@ -137,6 +166,11 @@ func removeHost(membership *wire.Membership, host wire.HostID) {
 	removeNonVoter(membership, host)
 	membership.Voters = slices.DeleteFunc(membership.Voters, func(m wire.Member) bool { return m.Host == host })
 	membership.Learners = slices.DeleteFunc(membership.Learners, func(l wire.Learner) bool { return l.Host == host })
+	cancelReplacement(membership, host)
+}
+
+// cancelReplacement keeps the promotion of any learner from removing host.
+func cancelReplacement(membership *wire.Membership, host wire.HostID) {
 	for i := range membership.Learners {
 		if membership.Learners[i].Replaces == host {
 			membership.Learners[i].Replaces = 0
@@ -219,7 +253,7 @@ func (r *Replica) HasFinishedChange(index uint64) bool {
 }
 
 func (r *Replica) appendMembership(membership wire.Membership, origin wire.AttemptID) {
-	membership.Position = wire.Position{Index: r.log.last + 1, Term: r.state.Term}
+	membership.Position = r.getNextPosition()
 	r.appendAsLeader(&wire.Entry{Kind: wire.EntryMembership, Origin: origin, Data: membership.AppendTo(nil)})
 	r.refreshMembership()
 	for _, f := range r.leadership.followers {

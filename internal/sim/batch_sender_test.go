@@ -75,7 +75,7 @@ func TestEmptyEntryFollowsEarlierRecordsInAppend(t *testing.T) {
 	settings.limits.AppendBytes = wire.EntryOverheadBytes // each entry is sent alone, and no record fills a batch
 	runBatchScript(t, settings, func(s *script) {
 		defer s.forbidMessages(wire.KindAppendRejection).stop()
-		s.waitForSuccess(s.getReplica(1).propose(s.getRaft(1).GetTerm()), s.changeMember(1, wire.ChangeAdd, 2))
+		s.waitForSuccess(s.getReplica(1).propose(s.getRaft(1).GetTerm()), s.changeMember(1, wire.ChangePromote, 0))
 		s.require(s.getRecordCount() == 2, "%d records were sent, expected 2", s.getRecordCount())
 	})
 }

@@ -20,6 +20,7 @@ type groupRecord struct {
 	operation       groupOperation
 	// moves holds every move that a catalog has committed.
 	moves []catalog.RecordedMove
+	pins  pinHistory
 
 	// The embedded record is that of the current lineage. The lineage zero stands for an empty log.
 	*lineageRecord
@@ -190,6 +191,9 @@ func (r *replica) checkMembershipChange(next *wire.Membership) {
 	if !isValid || previous.Position.Index > protocol.GetCommit() || protocol.GetCommitTerm() != r.leadingTerm {
 		w.fail("membership change", "group %d: host %d appends %+v after %+v, at commit index %d of term %d",
 			r.record.id, r.process.host.id, *next, *previous, protocol.GetCommit(), protocol.GetCommitTerm())
+	}
+	if r.record.id != wire.CatalogGroup && w.settings.isManaged {
+		w.checkPin(r.record, previous, next)
 	}
 	if w.settings.hasOnlyPlannedChanges && r.record.id != wire.CatalogGroup {
 		w.checkPlannedChange(r.record, previous, next)

@@ -46,9 +46,8 @@ func (m *catalogMachine) recordPlacement() {
 	}
 }
 
-// checkPlannedChange checks that next only finishes an earlier change, or begins a move that the catalog has recorded
-// for exactly the membership previous.
-func (w *world) checkPlannedChange(g *groupRecord, previous, next *wire.Membership) {
+// findBegunMove returns the move that next begins. It adds and removes no host if next only finishes a change of previous.
+func findBegunMove(g *groupRecord, previous, next *wire.Membership) placement.Move {
 	expected := placement.Move{Group: g.id}
 	for _, learner := range next.Learners {
 		if !slices.Contains(previous.Learners, learner) {
@@ -63,6 +62,13 @@ func (w *world) checkPlannedChange(g *groupRecord, previous, next *wire.Membersh
 			expected.Remove = id
 		}
 	}
+	return expected
+}
+
+// checkPlannedChange checks that next only finishes an earlier change, or begins a move that the catalog has recorded
+// for exactly the membership previous.
+func (w *world) checkPlannedChange(g *groupRecord, previous, next *wire.Membership) {
+	expected := findBegunMove(g, previous, next)
 	isRecorded := slices.ContainsFunc(g.moves, func(move catalog.RecordedMove) bool {
 		return move.Index == previous.Position.Index && move.Add == expected.Add && move.Remove == expected.Remove
 	})

@@ -241,7 +241,11 @@ func injectMembershipChange(r *replica, _ time.Duration) {
 	if change.Kind == wire.ChangeAdd && w.drawChance(0.5) {
 		change.Replaces = pick(w.random, w.hosts...).id
 	}
-	r.changeMembership(change, pick(w.random, 0, r.servingTerm))
+	fence := pick(w.random, 0, r.servingTerm)
+	// Package termraft refuses a change of a managed group until the finalization.
+	if r.process.runner.registry.IsProtocol6Finalized() || !w.settings.isManaged {
+		r.changeMembership(change, fence)
+	}
 }
 
 func injectGroupRestart(r *replica, duration time.Duration) {

@@ -52,8 +52,8 @@ func (s *settings) enablePlacement(random *rand.Rand) {
 	s.faultKinds = append(s.faultKinds, slices.Repeat(placementFaultKinds[:1], 1+len(s.faultKinds)/3)...)
 }
 
-// callAgentOnce makes a call that the operator does not repeat.
-func (h *host) callAgentOnce(name string, timeout time.Duration, begin func(*catalog.Agent) *catalog.Call) {
+// callAgentOnce makes a call that the operator does not repeat, and then calls callbacks.
+func (h *host) callAgentOnce(name string, timeout time.Duration, begin func(*catalog.Agent) *catalog.Call, callbacks ...func()) {
 	w := h.world
 	w.operator.pendingCount++
 	h.callAgent(timeout, begin, func(err error) {
@@ -62,18 +62,23 @@ func (h *host) callAgentOnce(name string, timeout time.Duration, begin func(*cat
 		if err == nil {
 			w.count(name)
 		}
+		for _, callback := range callbacks {
+			callback()
+		}
 	})
 }
 
 func injectPlacement(h *host, duration time.Duration) {
 	w := h.world
 	id, voters, voterCount := pick(w.random, w.groups...).id, w.drawVoters(), 1+w.random.IntN(5)
+	pins := &w.getGroup(id).pins
+	pins.placementCount++
 	h.callAgentOnce("PlaceGroup", duration, pick(w.random,
 		func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(id, voters, 0) },
 		func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(id, nil, voterCount) },
 		func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(id, nil, 0) },
 		func(a *catalog.Agent) *catalog.Call { return a.ManageGroup(id) },
-	))
+	), func() { pins.placementCount, pins.placementEndedAt = pins.placementCount-1, w.now })
 }
 
 // injectLongOutage keeps h away for about as long as the catalog needs to take it for dead.

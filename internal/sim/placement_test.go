@@ -217,11 +217,15 @@ func TestPlacement_DecommissionWaitsForTheMoveOfAGroupWithoutItsDatabase(t *test
 	settings := getPlacementSettings(3, 1)
 	settings.hasDatabases, settings.limits.SnapshotLogBytes, settings.limits.RetainedLogBytes = true, 100, 100
 	runScript(t, settings, 2, func(s *script) {
-		s.commitEntries(1, 20)
-		s.waitUntil(8*electionTimeout, "compaction", func() bool { return s.getRaft(1).GetBase().Index > 2 })
-		s.getReplica(1).replaceDatabase(databaseContent{}, 0)
-		s.runFor(3 * electionTimeout)
+		s.moveGroup(3) // the catalog's leader sends itself no frame
+		s.commitEntries(3, 20)
+		s.waitUntil(8*electionTimeout, "compaction", func() bool { return s.getRaft(3).GetBase().Index > 2 })
+		requests := s.holdFrames(isMoveRequest)
 		s.placeGroup(2)
+		s.getReplica(3).replaceDatabase(databaseContent{}, 0)
+		s.runFor(3 * electionTimeout)
+		requests.stop()
+		s.requireMembersFor(electionTimeout, 3)
 		s.waitUntil(5*electionTimeout, "a recorded move", func() bool { return s.getRecord().Move != nil })
 		destination := s.getRecord().Move.Add
 		err := s.runAgentCall(1, func(a *catalog.Agent) *catalog.Call { return a.DecommissionHost(destination) })

@@ -22,7 +22,8 @@ func (w *BackupWriter) RecordFailure(cause error) {
 
 // CopyGroup adds group id from source, which is a backup that begins with that group and does not end before minLast. If
 // source fails, the part that has been written is discarded, and the group can be copied again unless GetError is set.
-func (w *BackupWriter) CopyGroup(source io.Reader, id wire.GroupID, minLast wire.Position) (BackupGroup, error) {
+// pinnedAt is that of the record from which the group's ListedGroup was made.
+func (w *BackupWriter) CopyGroup(source io.Reader, id wire.GroupID, minLast, pinnedAt wire.Position) (BackupGroup, error) {
 	group, reader, err := readFirstGroup(source)
 	if err != nil {
 		return BackupGroup{}, err
@@ -31,6 +32,7 @@ func (w *BackupWriter) CopyGroup(source io.Reader, id wire.GroupID, minLast wire
 		return BackupGroup{}, fmt.Errorf("it has supplied group %d up to %+v, expected group %d up to %+v",
 			group.ID, group.Last, id, minLast)
 	}
+	group.IsPinned = group.Snapshot.Membership.PinnedAt.IsNewerThan(pinnedAt)
 	w.writeGroupRecord(*group)
 	err = reader.ReadContent(group, dataWriter{w}, func(entries []wire.Entry) { _ = w.writeEntries(entries) }) // sets w.err
 	switch {

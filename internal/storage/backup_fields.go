@@ -8,4 +8,6 @@ func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
 }
 
 // A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.
-func (g *BackupGroup) visitFields(*wire.FieldCodec) {}
+func (g *BackupGroup) visitFields(c *wire.FieldCodec) {
+	c.VisitBool(wire.Required(1), &g.IsPinned)
+}

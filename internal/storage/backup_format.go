@@ -84,8 +84,17 @@ type BackupGroup struct {
 	Last     wire.Position
 	// IsStale says that the group may have committed entries after Last before the backup began.
 	IsStale bool
-	// VoterCount is that of its ListedGroup.
+	// VoterCount is that of its ListedGroup, or zero if IsPinned is set.
 	VoterCount int
+	// IsPinned says that Snapshot has a manual change of which the catalog had not heard when the groups were listed.
+	IsPinned bool
+}
+
+// SetVoterCount takes the VoterCount of the group's ListedGroup.
+func (g *BackupGroup) SetVoterCount(voterCount int) {
+	if !g.IsPinned {
+		g.VoterCount = voterCount
+	}
 }
 
 // BackupWriter encodes a backup. After an error it writes nothing, and each call returns that error.
@@ -311,8 +320,9 @@ func (r *BackupReader) decodeGroup(kind backupRecordKind, body []byte) (*BackupG
 	if !isGroup || d.Err() != nil || d.Len() > 0 || group.ID == 0 || group.Last.Index == 0 {
 		return nil, r.newDamageError("a group record is malformed")
 	}
-	var isListed bool
-	if group.VoterCount, isListed = r.unreadGroups[group.ID]; !isListed && r.version > unlistedVersion {
+	voterCount, isListed := r.unreadGroups[group.ID]
+	group.SetVoterCount(voterCount)
+	if !isListed && r.version > unlistedVersion {
 		return nil, r.newDamageError(fmt.Sprintf("group %d is not in the list, or appears twice", group.ID))
 	}
 	return group, nil

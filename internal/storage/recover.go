@@ -202,7 +202,7 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 	membership := wire.Membership{
 		Position: wire.Position{Index: next, Term: promotion.Term}, Lineage: lineage,
 		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
-		NonVoters: promotion.NonVoters,
+		NonVoters: promotion.NonVoters, PinnedAt: GetLatestMembership(group).PinnedAt,
 	}
 	w.batch.PutHardState(group.ID, wire.HardState{
 		Replica: replica, Term: promotion.Term, Vote: replica,

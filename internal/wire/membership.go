@@ -25,6 +25,10 @@ type Membership struct {
 	NonVoters []HostID
 	// Destroyed marks the group's last membership, after which it accepts no proposal and serves no read.
 	Destroyed bool
+	// PinnedAt is the position of the last manual change, or zero. The catalog pins the group when it sees a newer one.
+	PinnedAt Position
+	// RemovedHosts holds the hosts that manual changes have last removed or made non-voters, in that order.
+	RemovedHosts []HostID
 	// UnknownFields holds the ignorable tagged fields of a later build, so that all replicas encode the same bytes.
 	UnknownFields string
 }
@@ -136,6 +140,8 @@ type MembershipChange struct {
 	Host, Replaces HostID
 	// BaseIndex, if set, makes the change invalid unless the latest membership has that index.
 	BaseIndex uint64
+	// IsManual makes the change set Membership.PinnedAt, even if it has no other effect.
+	IsManual bool
 }
 
 // AppendTo appends the encoding of m to buffer.

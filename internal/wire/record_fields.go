@@ -15,12 +15,15 @@ func (s HardState) HasFields() bool {
 }
 
 func (m *Membership) visitFields(c *FieldCodec) {
+	VisitUvarint(c, Required(1), &m.PinnedAt.Index)
+	VisitUvarint(c, Required(2), &m.PinnedAt.Term)
+	VisitList(c, Required(3), &m.RemovedHosts)
 	c.PreserveUnknownFields(&m.UnknownFields)
 }
 
 // The tagged fields of a MembershipChange are sent to the leader, and are not stored.
 func (m *MembershipChange) visitFields(c *FieldCodec) {
-	visitNoFields(c)
+	c.VisitBool(Required(1), &m.IsManual)
 }
 
 // HasFields reports whether the encoding of s, which includes its membership, has a tagged field.

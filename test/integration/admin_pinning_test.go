@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runWithoutCatalog runs test while the catalog has no majority, and manages group 1 on hosts 7 to 9.
@@ -63,8 +63,8 @@ func TestMemberThatIsRemovedWithoutTheCatalogIsNotReplaced(t *testing.T) {
 	})
 }
 
-// runWithDeferredPin runs test after host 7 has added host 6 without the catalog, with and without a restart before that.
-func runWithDeferredPin(t *testing.T, test func(c *directoryCluster)) {
+// runWithUnreportedPin runs test after host 7 has added host 6 without the catalog, with and without a restart before that.
+func runWithUnreportedPin(t *testing.T, test func(c *directoryCluster)) {
 	runVariants(t, map[string][]hostID{"no restart": nil, "restart before": {7}}, func(t *testing.T, restarted []hostID) {
 		runWithoutCatalog(t, func(c *directoryCluster) {
 			c.restartHosts(restarted...)
@@ -75,8 +75,8 @@ func runWithDeferredPin(t *testing.T, test func(c *directoryCluster)) {
 	})
 }
 
-func TestDeferredPinNeedsNoOriginAndUndoesNoLaterPlacement(t *testing.T) {
-	runWithDeferredPin(t, func(c *directoryCluster) {
+func TestPinWithoutTheCatalogNeedsNoOriginAndUndoesNoLaterPlacement(t *testing.T) {
+	runWithUnreportedPin(t, func(c *directoryCluster) {
 		c.stopHosts(7)
 		c.startHosts(1, 2, 3)
 		c.expectSettledVoters(0, 6, 7, 8, 9)
@@ -86,13 +86,19 @@ func TestDeferredPinNeedsNoOriginAndUndoesNoLaterPlacement(t *testing.T) {
 	})
 }
 
-func TestDeferredPinUndoesNoLaterPlacementThatReachesTheCatalogFirst(t *testing.T) {
+func TestPinWithoutTheCatalogUndoesNoLaterPlacementThatReachesTheCatalogFirst(t *testing.T) {
 	runVariants(t, map[string]int{"same count": 3, "other count": 4}, func(t *testing.T, voterCount int) {
-		runWithDeferredPin(t, func(c *directoryCluster) {
+		runWithUnreportedPin(t, func(c *directoryCluster) {
 			c.stopHosts(6, 7, 8, 9)
 			c.startHosts(1, 2, 3)
-			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount}))
+			c.expectUnconfirmedPlacement(voterCount)
+			result := make(chan error)
+			go func() {
+				result <- c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount})
+			}()
+			time.Sleep(electionTimeout)
 			c.startHosts(6, 7, 8, 9)
+			c.checkError(<-result)
 			time.Sleep(2 * recoveryBound)
 			expectEqual(c.T, "VoterCount", c.describeCluster(1).Groups[0].VoterCount, voterCount)
 		})
@@ -100,8 +106,8 @@ func TestDeferredPinUndoesNoLaterPlacementThatReachesTheCatalogFirst(t *testing.
 }
 
 // The versions of a rebuilt catalog start again.
-func TestDeferredPinUndoesNoPlacementInARebuiltCatalog(t *testing.T) {
-	runWithDeferredPin(t, func(c *directoryCluster) {
+func TestPinWithoutTheCatalogUndoesNoPlacementInARebuiltCatalog(t *testing.T) {
+	runWithUnreportedPin(t, func(c *directoryCluster) {
 		c.stopHosts(4, 5)
 		c.checkError(c.hosts[8].RebuildCatalog(c.newContext(), listHosts(1, 5)...))
 		c.checkError(c.hosts[8].ManageGroup(c.newContext(), 1))
@@ -110,7 +116,7 @@ func TestDeferredPinUndoesNoPlacementInARebuiltCatalog(t *testing.T) {
 	})
 }
 
-func TestDeferredPinSurvivesTheFailureOfItsOriginRightAfterTheChange(t *testing.T) {
+func TestPinWithoutTheCatalogSurvivesTheFailureOfItsOriginRightAfterTheChange(t *testing.T) {
 	runWithoutCatalog(t, func(c *directoryCluster) {
 		expectEqual(c.T, "status", sendAdminRequest(c.hosts[7], http.MethodPost, "/api/add-member?groups=1&host=6").Code, http.StatusOK)
 		c.partitionHosts([]hostID{7}, listHosts(1, 9))
@@ -120,7 +126,7 @@ func TestDeferredPinSurvivesTheFailureOfItsOriginRightAfterTheChange(t *testing.
 	})
 }
 
-func TestDeferredPinReachesAMemberThatReturnsAfterItsOriginHasFailed(t *testing.T) {
+func TestPinWithoutTheCatalogReachesAMemberThatReturnsAfterItsOriginHasFailed(t *testing.T) {
 	runWithoutCatalog(t, func(c *directoryCluster) {
 		c.stopHosts(9)
 		c.changeMemberOnHost7("add-member", 6)
@@ -134,7 +140,7 @@ func TestDeferredPinReachesAMemberThatReturnsAfterItsOriginHasFailed(t *testing.
 	})
 }
 
-func TestPinIsDeferredForAChangeThatItsOriginHasNotApplied(t *testing.T) {
+func TestPinHoldsForAChangeThatItsOriginHasNotApplied(t *testing.T) {
 	runWithoutCatalog(t, func(c *directoryCluster) {
 		machine, _ := c.callbackMachines.Load(replicaKey{7, 1})
 		gate := make(chan struct{})
@@ -179,14 +185,29 @@ func expectPinAfterMissedPlacement(t *testing.T, absentHosts, stoppedAfterChange
 	})
 }
 
-func TestDeferredPinOverridesAnEarlierPlacementThatItsOriginMissed(t *testing.T) {
+func TestPinWithoutTheCatalogOverridesAnEarlierPlacementThatItsOriginMissed(t *testing.T) {
 	runVariants(t, map[string][]hostID{"origin runs": nil, "origin stops": {7}}, func(t *testing.T, stopped []hostID) {
 		expectPinAfterMissedPlacement(t, []hostID{7}, stopped)
 	})
 }
 
-func TestDeferredPinOverridesAnEarlierPlacementThatEveryVoterMissed(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected VoterCount 0 and the voters [6 7 8 9]", func(t *testing.T) {
-		expectPinAfterMissedPlacement(t, listHosts(6, 9), nil)
+// A placement that every voter has missed could not be ordered with their manual changes.
+func TestPlacementWithoutTheGroupFailsAndUndoesNoLaterChange(t *testing.T) {
+	runManagedDeployment(t, 9, func(c *directoryCluster) {
+		c.stopHosts(6, 7, 8, 9)
+		c.expectUnconfirmedPlacement(3)
+		c.stopHosts(1, 2, 3)
+		c.startHosts(6, 7, 8, 9)
+		time.Sleep(recoveryBound)
+		c.changeMemberOnHost7("add-member", 6)
+		c.startHosts(1, 2, 3)
+		c.expectSettledVoters(0, 6, 7, 8, 9)
 	})
+}
+
+func (c *directoryCluster) expectUnconfirmedPlacement(voterCount int) {
+	c.Helper()
+	err := c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: voterCount})
+	expectTrue(c.T, err != nil && strings.Contains(err.Error(), "a majority of the group's voters") &&
+		!errors.Is(err, termraft.ErrOutcomeUnknown), "SetGroupPlacement returns %v, expected a definite failure", err)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestCanceledPromotionOfAMoveIsNotRepeated(t *testing.T) {
@@ -46,7 +45,7 @@ func (c *directoryCluster) waitForLearnerOnHost7() hostID {
 	return learner
 }
 
-// Host 1 runs only group 2, but pins group 1 too. It must not wait until the learner is a voter there.
+// Host 1 runs only group 2. It must not wait until the learner is a voter of group 1.
 func TestRemovalOfALearnerFromAllGroupsDoesNotWaitForMovesOnOtherHosts(t *testing.T) {
 	runManagedDeployment(t, 9, func(c *directoryCluster) {
 		c.createGroup(1, 2, 1, 2, 3)
@@ -65,13 +64,10 @@ func TestRemovalOfALearnerFromAllGroupsDoesNotWaitForMovesOnOtherHosts(t *testin
 	})
 }
 
-// See journal/bug-requested-move-adds-a-removed-learner-again.md.
 func TestCanceledPromotionOfARequestedMoveIsNotRepeated(t *testing.T) {
-	knownissue.ExpectFailure(t, "Voters:[6 7 8] Others:[] VoterCount:0}, expected", func(t *testing.T) {
-		runManagedDeployment(t, 9, func(c *directoryCluster) {
-			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: []hostID{6, 7, 8}}))
-			c.changeMemberOnHost7("remove-member", c.waitForLearnerOnHost7())
-			c.expectSettledVoters(0, 7, 8, 9)
-		})
+	runManagedDeployment(t, 9, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: []hostID{6, 7, 8}}))
+		c.changeMemberOnHost7("remove-member", c.waitForLearnerOnHost7())
+		c.expectSettledVoters(0, 7, 8, 9)
 	})
 }

@@ -207,8 +207,17 @@ func TestCopyOfAClusterMovesNoReplicaToTheOriginal(t *testing.T) {
 		c.usesCallback = true
 		c.deployGroups(placement{1: {2, 3}})
 		c.setPeerAddresses(c.hostIDs...)
-		c.stopHosts(2) // so that the move cannot begin
+		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+		c.stopHosts(4) // so that the move is not planned yet
+		time.Sleep(2 * recoveryBound)
 		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(2, 4)}))
+		expectEqual(c.T, "the member count", len(c.getGroup(3, 1).Status().Members), 2)
+		c.stopHosts(2) // so that the move cannot begin
+		c.startHosts(4)
+		c.waitWithin(recoveryBound, "the move is recorded", func() bool {
+			status, err := c.hosts[1].DescribePlacement(c.newContext())
+			return err == nil && len(status.ActiveMoves) == 1
+		})
 		time.Sleep(electionTimeout)
 		copied := c.copyCluster()
 		dialCount := copied.countDialsOfOriginals()

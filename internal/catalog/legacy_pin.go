@@ -8,8 +8,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// The placement job undoes a change of a managed group's voters as soon as any member reports it. So every member stores
-// a pin that the catalog could not record, and sends it in the same command as its report.
+// A host with protocol version 5 defers the pin of a manual change that it makes without the catalog. Every member stores
+// that pin, and sends it in the same command as its report. This build creates none, and delivers those that it finds in
+// its registry or receives during an upgrade.
 
 // deferredPin asks to pin the group with Lineage, whose membership has changed at Index.
 type deferredPin struct {
@@ -21,64 +22,8 @@ type deferredPin struct {
 	Since  wire.CatalogStamp `json:"since_stamp,omitzero"`
 }
 
-// DeferPin begins a call that ends once the pin of a stored group is durable on this host, and has reached another
-// voter, or has had one election timeout for that. It returns the group's record if that is known to be managed.
-func (a *Agent) DeferPin(id wire.GroupID) *Call {
-	r := a.replicas.byID[id]
-	if r == nil || r.summary.Latest == nil {
-		return a.startLocalCall(func(call *Call) { call.finish(ErrGroupNotFound) })
-	}
-	pin := deferredPin{
-		Lineage: r.summary.Latest.Lineage, Index: r.summary.Latest.Position.Index, Origin: a.self, Since: a.stored.SeenPlacement,
-	}
-	if a.client.version != 0 {
-		pin.Since = a.stampVersion(a.client.version)
-	}
-	if r.summary.Group != nil { // the summary may lag
-		pin.Index = max(pin.Index, r.summary.Group.GetView().Membership.Position.Index)
-	}
-	revision, reviewCount := a.putDeferredPin(id, pin), a.expeditePinReview()
-	var receipt survey // its requests follow the pin on the same lane
-	answerCount := 2   // one may be from the new voter, which has seen no placement of the group
-	call := a.startLocalCall(func(call *Call) {
-		switch {
-		case a.pinReviewCount == reviewCount:
-			a.scheduleStep(localPollInterval.ToDuration(a.config.ElectionTimeout))
-		case !a.hasReachedOtherVoters(&receipt, r, answerCount):
-		case answerCount > 1 && a.surveys.seenPlacement.IsNewerThan(pin.Since):
-			// A placement that any host has seen before the call ends is not a later one.
-			pin.Since = a.surveys.seenPlacement
-			if a.replacesStoredPin(id, pin) {
-				revision, reviewCount = a.putDeferredPin(id, pin), a.expeditePinReview()
-			}
-			receipt, answerCount = survey{}, 1
-			a.scheduleStep(0)
-		case a.host.DurableRevision >= revision:
-			call.finish(nil)
-		}
-	})
-	if r.record != nil && a.isPinNeeded(pin, r.record) {
-		call.Groups = []*GroupRecord{r.record}
-	}
-	return call
-}
-
-// expeditePinReview makes maintainDeferredPins send the pins soon, and returns the number of its reviews so far.
-func (a *Agent) expeditePinReview() (reviewCount uint64) {
-	a.pinReviewAt = min(a.pinReviewAt, a.now+burstDelay.ToDuration(a.config.ElectionTimeout))
-	return a.pinReviewCount
-}
-
-// hasReachedOtherVoters advances s, and reports whether answerCount other voters of r have answered it, or no more will.
-func (a *Agent) hasReachedOtherVoters(s *survey, r *replica, answerCount int) bool {
-	voters := describeMembership(cmp.Or(r.summary.Latest, tombstoneMembership), false).Voters
-	voters = slices.DeleteFunc(voters, func(host wire.HostID) bool { return host == a.self })
-	return a.advanceSurvey(s, voters, surveyRequest{IsForPin: true}) ||
-		len(slices.DeleteFunc(voters, func(host wire.HostID) bool { return !s.isAnsweredBy(a.getContact(host)) })) >= answerCount
-}
-
-func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) (revision uint64) {
-	return a.registry.update(func(content *registryContent) {
+func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) {
+	a.registry.update(func(content *registryContent) {
 		if content.DeferredPins == nil {
 			content.DeferredPins = map[wire.GroupID]deferredPin{}
 		}
@@ -109,11 +54,6 @@ func (a *Agent) stampVersion(version uint64) wire.CatalogStamp {
 	return wire.CatalogStamp{Lineage: a.stored.Catalog.Lineage, Epoch: version}
 }
 
-// hasUnseenPlacement reports whether record lists this host, and registryContent.SeenPlacement precedes its placement.
-func (a *Agent) hasUnseenPlacement(record *GroupRecord) bool {
-	return a.stampVersion(record.PlacementVersion).IsNewerThan(a.stored.SeenPlacement) && record.hasHost(a.self)
-}
-
 // isPinNeeded reports whether record is managed, and no later request has set its placement. Once the catalog has the
 // change, only the origin persists: the report may have come from a member without the pin.
 func (a *Agent) isPinNeeded(pin deferredPin, record *GroupRecord) bool {
@@ -142,7 +82,6 @@ func (a *Agent) maintainDeferredPins() {
 		return
 	}
 	a.pinReviewAt = a.scheduleStep(a.config.ElectionTimeout)
-	a.pinReviewCount++
 	messages := map[wire.HostID]*message{}
 	for _, id := range slices.Sorted(maps.Keys(a.stored.DeferredPins)) {
 		pin, r := a.stored.DeferredPins[id], a.ensureReplica(id)
@@ -164,6 +103,6 @@ func (a *Agent) maintainDeferredPins() {
 		}
 	}
 	for _, host := range slices.Sorted(maps.Keys(messages)) {
-		a.send(host, messages[host]) // without a relay, which a survey of DeferPin could overtake
+		a.send(host, messages[host])
 	}
 }

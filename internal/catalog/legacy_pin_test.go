@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -18,5 +20,22 @@ func TestPinOfTheStoredLineageTakesPrecedence(t *testing.T) {
 		if stored := agent.stored.DeferredPins[7]; stored != current {
 			t.Errorf("the stored pin is %+v after %+v, expected %+v", stored, pins, current)
 		}
+	}
+}
+
+func TestPinThatProtocolVersion5HasStoredIsRecorded(t *testing.T) {
+	f := newStateFixture()
+	f.reportMembers(Members{Lineage: 1, Index: 1, Term: 1, Voters: []wire.HostID{1, 2, 3}})
+	f.submitAction(f.buildPlacement(3))
+	agent := &Agent{self: 1, stored: &registryContent{}}
+	encoded := fmt.Sprintf(`{"catalog":{"lineage":7},"seen_placement":{},"deferred_pins":{"%d":{"lineage":1,"index":5,"origin":2}}}`, testGroupID)
+	if err := json.Unmarshal([]byte(encoded), agent.stored); err != nil {
+		t.Fatal(err)
+	}
+	for _, pin := range agent.listPinActions(&replica{id: testGroupID, record: f.getRecord()}) {
+		f.submitAction(&pin)
+	}
+	if voterCount := f.getRecord().VoterCount; voterCount != 0 {
+		t.Errorf("VoterCount is %d, expected 0", voterCount)
 	}
 }

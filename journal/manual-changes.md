@@ -1,0 +1,42 @@
+# Manual changes and the placement job
+
+## Problem
+
+Two parties change a group's members: callers, and the placement job. `RemoveMember` on a managed group returned nil, and the job made
+that host a voter again. The admin handler pinned the group in the catalog first, or deferred the pin without one. That took
+[several fixes](bug-member-change-undone.md) and still lost: when the catalog returned during the change, when every voter had missed the
+placement, and when the group had requested voters. The library's calls had no protection.
+
+## Decision
+
+A manual change stores its own position in the membership, as `PinnedAt`, and every later membership copies it. A change without another
+effect appends a membership too. The report that tells the catalog of the change therefore pins the group in the same command. A move that
+was planned earlier names the earlier membership, so the leader refuses it.
+
+A placement must follow all earlier changes, whose reports may be late. So the call asks the group's leader for `PinnedAt` after a read barrier, and
+waits until the record has it. The existing comparison of `PlacementVersion` then voids a request that a later change overtakes.
+
+| Option, judged on paper | Why not |
+|---|---|
+| A flag that a placement clears by a second entry | The call then writes to two logs. A failure between the writes leaves a group that is managed in one and pinned in the other, which needs a repair |
+| A placement that needs only the catalog | Two old tests demanded opposite results from histories that no host can tell apart: a placement while all voters are down, before or after a change without the catalog |
+| An index instead of a position | A recovery can use an index again. Its term is always higher |
+| Refusing changes of managed groups | A host cannot tell without the catalog, and changes must work without it. This is the rule until the finalization, with a stored copy of each placement |
+| A change stops a decommission of its group | A late report would stall a decommission that began afterwards. The planner only avoids `RemovedHosts` |
+| `--all-groups` pins the whole cluster first | A failure then has to undo pins, which can undo another caller's change. Its wait for moves also [cost groups a voter](bug-removal-of-a-learner-left-two-voters.md) |
+
+## Costs
+
+- `ManageGroup` and `SetGroupPlacement` need the group's majority. No move was possible without it before either.
+- `AddNonVoter` pins a managed group: the planner may otherwise promote that host.
+- The code that delivers the previous release's deferred pins stays, in `legacy_pin.go`.
+
+## Related wrong answers
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `members ... --all-groups` on a cut-off host exited with 0 and changed nothing. So did a transfer | The handler selected groups by the local membership, and the command trusted the host's stored copy of the catalog's members | A group is left out only after a read barrier, and only the catalog confirms its own members |
+| `members add 3` during `replace 3 4` succeeded, and host 3 was removed later | The learner kept `Replaces` | The addition clears it, which is the result of the two calls in sequence |
+| `replace 3 4` and then `replace 3 5` ended with four voters | Both learners were promoted | The second call is refused, and names `replace 4 5` |
+
+**Tests.** `test/integration/manual_change_test.go`, `admin_pinning_test.go`, and the simulator's `checkPin`.
