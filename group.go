@@ -38,6 +38,8 @@ type groupState struct {
 
 	// promotionTerm is the term whose promotion job is running, or zero.
 	promotionTerm atomic.Uint64
+	// restoreCount is the current StateEpoch.
+	restoreCount atomic.Uint64
 }
 
 func newGroup(h *Host, config *GroupConfig) *Group {
@@ -51,7 +53,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.GroupID(config.ID), InitialVoters: convertIDs[wire.HostID](config.InitialVoters), Jobs: jobs,
 		VoterCount: config.VoterCount, OnDeleted: config.OnDeleted,
-		StateMachine: stateMachineAdapter{config.StateMachine},
+		StateMachine: &restoreCountingMachine{stateMachineAdapter{config.StateMachine}, &g.restoreCount},
 		Extensions:   findExtensions(config.StateMachine),
 		Machine:      host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
 	})

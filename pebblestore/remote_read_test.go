@@ -11,7 +11,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 	"github.com/lorimer-scheduling/termraft/remote"
@@ -32,9 +31,7 @@ func (q storeQuerier) Query(key []byte) (remote.Value, error) {
 
 // See journal/bug-remote-read-of-an-unavailable-store.md.
 func TestRemoteReadFailsOverFromAReplicaThatIsDeletedAfterItsBarrier(t *testing.T) {
-	knownissue.ExpectFailure(t, "application error: "+pebblestore.ErrUnavailable.Error(), func(t *testing.T) {
-		runInBubble(t, checkReadDuringDeletion)
-	})
+	runInBubble(t, checkReadDuringDeletion)
 }
 
 func checkReadDuringDeletion(t *testing.T) {

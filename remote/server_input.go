@@ -37,6 +37,9 @@ type serverCall struct {
 	opcode     opcode
 	querier    Querier
 	query      []byte
+	// epoch is the StateEpoch of group before the barrier of a read.
+	group *termraft.Group
+	epoch termraft.StateEpoch
 }
 
 // serveInput handles requests until the connection fails, or until the poller takes over the wait for more. prefix has
@@ -189,7 +192,7 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	case opcodeProposeOnce:
 		c.set.completions.Add(replica.Group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
 	default:
-		call.querier = replica.Querier
+		call.querier, call.group, call.epoch = replica.Querier, replica.Group, replica.Group.GetStateEpoch()
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
 		c.set.completions.Add(replica.Group.ReadBarrierAsync(), call)

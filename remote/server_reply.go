@@ -18,7 +18,10 @@ func (s *Server) buildReply(completion *termraft.Completion[serverCall]) wireRep
 		return reply
 	}
 	reply.Outcome = termraft.Committed
-	switch value, err := s.computeValue(call, result); {
+	value, err := s.computeValue(call, result)
+	switch stateErr := call.checkState(); {
+	case stateErr != nil:
+		reply.Reply = newFailure(termraft.NotLeader, stateErr)
 	case err != nil:
 		reply.Err = fmt.Errorf("%w: %w", ErrApplication, err)
 	case len(value.Data) > MaxValueBytes:
@@ -35,13 +38,22 @@ func (s *Server) computeValue(call *serverCall, result *termraft.Result) (value 
 	switch {
 	case call.opcode.isProposal():
 		return s.options.EncodeResult(*result)
-	case call.opcode.isRead():
+	case call.opcode.isRead() && call.checkState() == nil:
 		if querier, needsCaller := call.querier.(CallerQuerier); needsCaller {
 			return querier.QueryAs(&call.connection.caller, call.query)
 		}
 		return call.querier.Query(call.query)
 	}
 	return Value{}, nil
+}
+
+// checkState returns an error if the state that a read's barrier confirmed may have been replaced. The error is permanent
+// for the call, so a check after the query also covers a query that was skipped.
+func (c *serverCall) checkState() error {
+	if !c.opcode.isRead() {
+		return nil
+	}
+	return c.group.CheckStateEpoch(c.epoch)
 }
 
 // recoverPanic keeps one request from ending the process through a panic in the service's code.
