@@ -18,6 +18,9 @@ type CertificateIdentity struct {
 	Roles []certs.Role
 }
 
+// UsesTLS reports whether [Config].TLS is set. Package access then requires a certificate from every caller.
+func (h *Host) UsesTLS() bool { return h.config.TLS != nil }
+
 // ListCertificateRoles returns the roles of a verified certificate in the host's cluster, from its URI names or from
 // [Config].IdentifyCertificate. It returns an error if the certificate names a decommissioned host.
 func (h *Host) ListCertificateRoles(certificate *x509.Certificate) ([]certs.Role, error) {
@@ -44,8 +47,8 @@ func (c *Config) adaptIdentityHook() func(*x509.Certificate) []trust.Identity {
 			identities = append(identities, trust.MakeHostIdentity(clusterID, uint64(granted.HostID)))
 		}
 		for _, role := range granted.Roles {
-			// These two kinds would make an operator, and an unknown role must grant nothing.
-			if role != trust.KindHost && role != trust.KindClient {
+			// This kind would make an operator, and an unknown role must grant nothing.
+			if role != trust.KindHost {
 				identities = append(identities, trust.Identity{Kind: string(role), ClusterID: clusterID, Name: "identified"})
 			}
 		}

@@ -5,9 +5,10 @@
 // admin handler, the scheduler and package remote have their own. Roles come from the certificate's URI names, or from
 // the IdentifyCertificate of the host's configuration.
 //
-// A caller without such a certificate must connect from a loopback address. HTTP requests are also protected against
-// cross-site requests and DNS rebinding, through which a web page could use the loopback address or the certificate of
-// the browser that shows it.
+// A caller without such a certificate must connect from a loopback address. Under a Policy it is accepted only if that
+// policy's host runs without TLS, so a proxy or a listener that hides certificates grants no right on a host with TLS.
+// HTTP requests are also protected against cross-site requests and DNS rebinding, through which a web page could use the
+// loopback address or the certificate of the browser that shows it.
 package access
 
 import (
@@ -27,7 +28,7 @@ import (
 var ErrForbidden = errors.New("forbidden")
 
 // CheckConnection authorizes a raw connection. It completes the handshake of a *tls.Conn, bounded by ctx. conn may be
-// a wrapper that embeds its net.Conn. Any other wrapper is refused, because it could hide a certificate.
+// a wrapper with the method NetConn() net.Conn. Any other wrapper is refused, because it could hide a certificate.
 //
 // A browser can send an HTTP request to any loopback port, so the protocol on conn must start with bytes that no HTTP
 // request starts with.
@@ -37,14 +38,18 @@ func CheckConnection(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	if leaf != nil {
-		return checkLeaf(ctx, leaf)
+		return getPolicy(ctx).checkRole(leaf)
 	}
-	if err := checkRemoteAddress(conn.RemoteAddr().String()); err != nil {
+	if err := checkAnonymousCaller(ctx, conn.RemoteAddr().String()); err != nil {
 		return err
 	}
+	return refuseOpaqueConnection(conn)
+}
+
+func refuseOpaqueConnection(conn net.Conn) error {
 	if _, isKnown := listen.FindTLS(conn); !isKnown {
-		return fmt.Errorf("%w: a connection of type %T could hide a client certificate: "+
-			"embed net.Conn in that type, or make tls.NewListener the outermost listener", ErrForbidden, conn)
+		return fmt.Errorf("%w: a connection of type %T could hide a client certificate: give that type the method "+
+			"NetConn() net.Conn, or make tls.NewListener the outermost listener", ErrForbidden, conn)
 	}
 	return nil
 }
@@ -60,13 +65,13 @@ func CheckRequest(request *http.Request) error {
 		return err
 	}
 	if leaf := getVerifiedLeaf(request.TLS); leaf != nil {
-		return checkLeaf(request.Context(), leaf)
+		return getPolicy(request.Context()).checkRole(leaf)
 	}
 	if request.TLS != nil && !request.TLS.HandshakeComplete {
 		return fmt.Errorf("%w: a wrapper of the TLS connection hides the client certificate from net/http: "+
 			"make tls.NewListener or remote.LimitHTTPListener the outermost listener", ErrForbidden)
 	}
-	if err := checkRemoteAddress(request.RemoteAddr); err != nil {
+	if err := checkAnonymousCaller(request.Context(), request.RemoteAddr); err != nil {
 		return err
 	}
 	for _, header := range []string{"Forwarded", "X-Forwarded-For", "X-Real-Ip"} {
@@ -101,7 +106,6 @@ func Protect(next http.Handler) http.Handler { return ProtectWith(CheckRequest, 
 // ProtectWith answers 403 to the requests for which authorize returns an error, and passes the others to next.
 func ProtectWith(authorize func(*http.Request) error, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		request = restoreTLSState(writer, request)
 		if err := authorize(request); err != nil {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
@@ -110,22 +114,11 @@ func ProtectWith(authorize func(*http.Request) error, next http.Handler) http.Ha
 	})
 }
 
-// restoreTLSState sets the TLS field of a copy of request if a wrapper has hidden the TLS connection from net/http. A
-// caller with a certificate would otherwise count as a local one without.
-func restoreTLSState(writer http.ResponseWriter, request *http.Request) *http.Request {
-	if request.TLS != nil {
-		return request
+// checkAnonymousCaller authorizes a caller without a verified certificate by the Policy in ctx and by its address.
+func checkAnonymousCaller(ctx context.Context, remoteAddress string) error {
+	if policy := getPolicy(ctx); policy.requiresCertificate() {
+		return policy.newMissingCertificateError()
 	}
-	tlsConn, _ := listen.FindTLS(listen.FindHTTPConn(writer))
-	if tlsConn == nil {
-		return request
-	}
-	restored := *request
-	restored.TLS = new(tlsConn.ConnectionState())
-	return &restored
-}
-
-func checkRemoteAddress(remoteAddress string) error {
 	if address, err := netip.ParseAddrPort(remoteAddress); err == nil && address.Addr().IsLoopback() {
 		return nil
 	}

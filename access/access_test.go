@@ -11,11 +11,11 @@ import (
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"strings"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // remoteAddress is a documentation address. It only labels in-memory requests and pipes.
@@ -59,8 +59,11 @@ func TestProtect(t *testing.T) {
 				request.Header.Set(test.header, test.value)
 			}
 			recorder, wasCalled := httptest.NewRecorder(), false
-			workerPolicy.Protect(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wasCalled = true })).
-				ServeHTTP(recorder, request)
+			protect := access.Protect
+			if test.tls == verified {
+				protect = workerPolicy.Protect
+			}
+			protect(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wasCalled = true })).ServeHTTP(recorder, request)
 			if wasCalled != test.isAllowed || (recorder.Code == http.StatusForbidden) == test.isAllowed {
 				t.Fatalf("handler called = %v, status %d %q; expected allowed = %v",
 					wasCalled, recorder.Code, recorder.Body, test.isAllowed)
@@ -77,6 +80,8 @@ type addressedConn struct {
 func (c addressedConn) RemoteAddr() net.Addr {
 	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.remote))
 }
+
+func (addressedConn) NetConn() net.Conn { return new(net.TCPConn) }
 
 func newTLSConfig(t *testing.T, isHost bool) *tls.Config {
 	authority, err := certs.NewAuthority("test", 0)
@@ -108,6 +113,8 @@ func TestCheckConnection(t *testing.T) {
 		expectedForbidden bool
 	}{
 		{"loopback", "127.0.0.1:5000", false, 0, false, access.CheckConnection, false},
+		{"loopback under a policy without a host", "127.0.0.1:5000", false, 0, false, checkWorker, true},
+		{"remote plaintext, no policy", remoteAddress, false, 0, false, access.CheckConnection, true},
 		{"remote plaintext", remoteAddress, false, 0, false, checkWorker, true},
 		{"remote verified certificate", remoteAddress, true, tls.RequireAndVerifyClientCert, false, checkWorker, false},
 		{"remote unverified certificate", remoteAddress, true, tls.RequireAnyClientCert, false, checkWorker, true},
@@ -136,35 +143,34 @@ func TestCheckConnection(t *testing.T) {
 
 // An earlier release issued this certificate to a worker.
 func TestCertificateWithoutARoleHasNoOperatorRights(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status is 404, expected 403", func(t *testing.T) {
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
-		request.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{
-			URIs: []*url.URL{{Scheme: "termraft", Host: "client", Path: "/test/worker-1"}},
-		}}}}
-		recorder := httptest.NewRecorder()
-		access.Policy{ClusterID: "test", Role: certs.RoleOperator}.Protect(http.NotFoundHandler()).ServeHTTP(recorder, request)
-		if recorder.Code != http.StatusForbidden {
-			t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
-		}
-	})
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+	request.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{{
+		URIs: []*url.URL{{Scheme: "termraft", Host: "client", Path: "/test/worker-1"}},
+	}}}}
+	recorder := httptest.NewRecorder()
+	access.Policy{ClusterID: "test", Role: certs.RoleOperator}.Protect(http.NotFoundHandler()).ServeHTTP(recorder, request)
+	if recorder.Code != http.StatusForbidden {
+		t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
+	}
+	if body := recorder.Body.String(); !strings.Contains(body, "termraft certs add-") {
+		t.Errorf("the body is %q, expected the command that issues a certificate", body)
+	}
 }
 
 // The proxy sets no forwarding header, which is the default of [httputil.ReverseProxy.Rewrite].
 func TestRemoteCallerBehindALocalProxyIsRefused(t *testing.T) {
-	knownissue.ExpectFailure(t, "the status is 404, expected 403", func(t *testing.T) {
-		server := httptest.NewServer(workerPolicy.Protect(http.NotFoundHandler()))
-		defer server.Close()
-		target := &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
-		proxy := &httputil.ReverseProxy{
-			Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(target) },
-			Transport: server.Client().Transport,
-		}
-		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
-		request.RemoteAddr = remoteAddress
-		recorder := httptest.NewRecorder()
-		proxy.ServeHTTP(recorder, request)
-		if recorder.Code != http.StatusForbidden {
-			t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
-		}
-	})
+	server := httptest.NewServer(workerPolicy.Protect(http.NotFoundHandler()))
+	defer server.Close()
+	target := &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
+	proxy := &httputil.ReverseProxy{
+		Rewrite:   func(request *httputil.ProxyRequest) { request.SetURL(target) },
+		Transport: server.Client().Transport,
+	}
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+	request.RemoteAddr = remoteAddress
+	recorder := httptest.NewRecorder()
+	proxy.ServeHTTP(recorder, request)
+	if recorder.Code != http.StatusForbidden {
+		t.Fatalf("the status is %d, expected %d", recorder.Code, http.StatusForbidden)
+	}
 }

@@ -19,12 +19,13 @@ import (
 // AnyRole is the [Policy].Role that every role satisfies.
 const AnyRole certs.Role = "*"
 
-// Policy is the role that a client certificate must have in a cluster. An operator satisfies every role.
+// Policy is the role that a client certificate must have in a cluster. An operator satisfies every role. A caller
+// without a certificate satisfies a Policy only if its Host runs without TLS.
 type Policy struct {
 	// Host names the cluster. It also knows the decommissioned hosts and the IdentifyCertificate of its configuration.
 	Host *termraft.Host
 	// ClusterID names the cluster in a program without a Host. Such a policy refuses the certificates of hosts, because
-	// it cannot tell which of them are decommissioned.
+	// it cannot tell which of them are decommissioned. It also refuses every caller without a certificate.
 	ClusterID string
 	Role      certs.Role
 }
@@ -45,12 +46,16 @@ func (p Policy) ProtectWith(authorize func(*http.Request) error, next http.Handl
 	})
 }
 
-// WrapConnectionCheck does for raw connections what [Policy.ProtectWith] does for requests.
+// WrapConnectionCheck does for raw connections what [Policy.ProtectWith] does for requests. Unless the host runs
+// without TLS, it also refuses a wrapper that could hide a certificate; see [CheckConnection].
 func (p Policy) WrapConnectionCheck(
 	authorize func(context.Context, net.Conn) error,
 ) func(context.Context, net.Conn) error {
 	return func(ctx context.Context, conn net.Conn) error {
 		leaf, err := completeHandshake(ctx, conn)
+		if err == nil && p.requiresCertificate() {
+			err = refuseOpaqueConnection(conn)
+		}
 		if err != nil {
 			return err
 		}
@@ -62,12 +67,27 @@ func (p Policy) WrapConnectionCheck(
 }
 
 // CheckCertificate refuses a request whose verified client certificate does not satisfy p. A request without one
-// passes, so use it only behind another check, such as [Protect].
+// passes from any address if the host runs without TLS, so use it only behind another check, such as [Protect].
 func (p Policy) CheckCertificate(request *http.Request) error {
 	if leaf := getVerifiedLeaf(request.TLS); leaf != nil {
 		return p.checkRole(leaf)
 	}
+	if p.requiresCertificate() {
+		return p.newMissingCertificateError()
+	}
 	return nil
+}
+
+func (p Policy) requiresCertificate() bool {
+	if p.Host != nil {
+		return p.Host.UsesTLS()
+	}
+	return p != Policy{}
+}
+
+func (p Policy) newMissingCertificateError() error {
+	return fmt.Errorf("%w: no verified client certificate, expected one with role %s, also on loopback: "+
+		"connect with TLS, to a server whose outermost listener is tls.NewListener", ErrForbidden, p.Role)
 }
 
 func (p Policy) getClusterID() string {
@@ -100,8 +120,13 @@ func (p Policy) checkRole(leaf *x509.Certificate) error {
 	if err != nil || slices.ContainsFunc(roles, isSufficient) {
 		return err
 	}
-	return fmt.Errorf("%w: certificate %q has URI names %v, expected role %s in cluster %q",
-		ErrForbidden, leaf.Subject, leaf.URIs, p.Role, p.getClusterID())
+	issuedRole := p.Role
+	if issuedRole == AnyRole {
+		issuedRole = "{operator|worker|monitor}"
+	}
+	return fmt.Errorf("%w: certificate %q has URI names %v, expected role %s in cluster %q: "+
+		"issue a new one with `termraft certs add-%s NAME` or certs.Authority.IssueClientWithRoles",
+		ErrForbidden, leaf.Subject, leaf.URIs, p.Role, p.getClusterID(), issuedRole)
 }
 
 // refuseOtherCluster refuses a certificate that names only other clusters, or a decommissioned host. leaf may be nil.
@@ -117,10 +142,10 @@ func (p Policy) refuseOtherCluster(leaf *x509.Certificate) error {
 	return p.checkRole(leaf)
 }
 
-// checkLeaf authorizes a verified certificate by the Policy in ctx. The zero Policy refuses every certificate.
-func checkLeaf(ctx context.Context, leaf *x509.Certificate) error {
+// getPolicy returns the Policy in ctx, or the zero Policy, which refuses every certificate.
+func getPolicy(ctx context.Context) Policy {
 	policy, _ := ctx.Value(policyKey{}).(Policy)
-	return policy.checkRole(leaf)
+	return policy
 }
 
 // completeHandshake returns the verified client certificate of conn, or nil if it has none.

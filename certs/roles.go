@@ -23,15 +23,12 @@ var validRoles = []Role{RoleOperator, RoleWorker, RoleMonitor}
 
 // ListRoles returns the roles that certificate names in a cluster. It does not verify the certificate's chain.
 //
-// A host is an operator. So is a client whose certificate names no role at all, valid or not, in any cluster: that is
-// the form of the operators' certificates that releases without roles issued.
+// A host is an operator. The URI name termraft://client/CLUSTER/NAME grants no role.
 func ListRoles(certificate *x509.Certificate, clusterID string) []Role {
-	identities := trust.ListIdentities(certificate)
-	namesRole := slices.ContainsFunc(identities, func(i trust.Identity) bool { return i.Kind != trust.KindClient })
 	var roles []Role
-	for _, identity := range identities {
+	for _, identity := range trust.ListIdentities(certificate) {
 		role := Role(identity.Kind)
-		if identity.Kind == trust.KindHost || !namesRole {
+		if identity.Kind == trust.KindHost {
 			role = RoleOperator
 		}
 		if identity.ClusterID == clusterID && slices.Contains(validRoles, role) {

@@ -1,9 +1,9 @@
-# Three limits of the access checks (open)
+# A missing credential granted rights
 
-The [manual](../docs/security.md) admits them. No fix has been tried.
-
-| Limit | Cause | Test, expected to fail |
+| Case | Decision | Test |
 |---|---|---|
-| A certificate from before roles is an operator's | Those of operators and workers [are indistinguishable](client-authorization.md) | `TestCertificateWithoutARoleHasNoOperatorRights` |
-| Unfinished handshakes delay peers | A connection that has sent one byte keeps its slot until the handshake's timeout | `TestUnfinishedHandshakesDelayNoPeerForLong` |
-| The callers of a proxy on loopback are local | Their requests can equal a local caller's | `TestRemoteCallerBehindALocalProxyIsRefused` |
+| A certificate from before roles was an operator's, also [a worker's](client-authorization.md) | No role, no rights. The refusal names the command that issues a new one. `certs renew` refuses it, because it would have to guess the role | `TestCertificateWithoutARoleHasNoOperatorRights` |
+| The callers of a proxy on loopback were local, and had every right | Their requests can equal a local caller's, so no check of the request separates them. Under a policy, only a host without TLS accepts a caller without a certificate | `TestRemoteCallerBehindALocalProxyIsRefused`, `TestHostWithTLSRefusesLocalCallersWithoutACertificate` |
+| Unfinished handshakes delay new peer connections | A stated limit. Before its handshake a peer cannot be told from another dialer, and the flood grants nothing | `TestUnfinishedHandshakesDelayOnlyNewConnectionsUntilTheirTimeout` |
+
+A policy with only a `ClusterID` cannot know whether the cluster uses TLS, so it requires a certificate.

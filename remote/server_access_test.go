@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,7 +17,6 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/testcluster"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
@@ -37,13 +37,14 @@ func (l wrappingListener) Accept() (net.Conn, error) {
 }
 
 type (
-	embeddingConn struct{ net.Conn }
-	privateConn   interface{ net.Conn }
-	// opaqueConn has no exported field.
-	opaqueConn struct{ privateConn }
+	// opaqueConn has no method NetConn.
+	opaqueConn      struct{ net.Conn }
+	unwrappableConn struct{ net.Conn }
 )
 
-func embedConn(conn net.Conn) net.Conn { return &embeddingConn{embeddingConn{conn}} }
+func (c unwrappableConn) NetConn() net.Conn { return c.Conn }
+
+func wrapConn(conn net.Conn) net.Conn { return &unwrappableConn{unwrappableConn{conn}} }
 
 func hideConn(conn net.Conn) net.Conn { return opaqueConn{conn} }
 
@@ -101,9 +102,9 @@ func TestWrappedListenerHidesNoCertificate(t *testing.T) {
 		expectedErr      error
 		expectedWorkerID string
 	}{
-		"worker":                     {embedConn, worker, nil, "worker-1"},
-		"monitor":                    {embedConn, monitor, access.ErrForbidden, ""},
-		"plaintext":                  {embedConn, nil, nil, ""},
+		"worker":                     {wrapConn, worker, nil, "worker-1"},
+		"monitor":                    {wrapConn, monitor, access.ErrForbidden, ""},
+		"plaintext":                  {wrapConn, nil, nil, ""},
 		"monitor in an unknown type": {hideConn, monitor, access.ErrForbidden, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -149,7 +150,7 @@ func checkHTTPRole(t *testing.T, role certs.Role, expectedStatus int, wrap func(
 
 func TestWrappedHTTPListenerHidesNoCertificate(t *testing.T) {
 	limit := func(listener net.Listener) net.Listener {
-		return LimitHTTPListener(wrappingListener{listener, embedConn})
+		return LimitHTTPListener(wrappingListener{listener, wrapConn})
 	}
 	checkHTTPRole(t, certs.RoleWorker, http.StatusNotFound, limit)
 	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, limit)
@@ -159,17 +160,44 @@ func TestWrappedHTTPListenerHidesNoCertificate(t *testing.T) {
 }
 
 func TestWrappedHTTPListenerWithoutLimitHidesNoCertificate(t *testing.T) {
-	wrap := func(listener net.Listener) net.Listener { return wrappingListener{listener, embedConn} }
-	checkHTTPRole(t, certs.RoleWorker, http.StatusNotFound, wrap)
+	wrap := func(listener net.Listener) net.Listener { return wrappingListener{listener, wrapConn} }
+	checkHTTPRole(t, certs.RoleWorker, http.StatusForbidden, wrap)
 	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, wrap)
 }
 
 func TestHTTPConnectionInAPrivateFieldHidesNoCertificate(t *testing.T) {
-	knownissue.ExpectFailure(t, "role monitor has status 404, expected 403", func(t *testing.T) {
-		checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, func(listener net.Listener) net.Listener {
-			return wrappingListener{listener, hideConn}
-		})
+	checkHTTPRole(t, certs.RoleMonitor, http.StatusForbidden, func(listener net.Listener) net.Listener {
+		return wrappingListener{listener, hideConn}
 	})
+}
+
+func TestHostWithTLSRefusesLocalCallersWithoutACertificate(t *testing.T) {
+	_, hostTLS := newAuthority(t)
+	for tlsConfig, expectedErr := range map[*tls.Config]error{nil: nil, hostTLS: access.ErrForbidden} {
+		host, err := termraft.Open(termraft.Config{
+			ClusterID: socketClusterID, HostID: 1, DataDir: t.TempDir(), ListenAddr: "127.0.0.1:0", TLS: tlsConfig,
+		})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, host.Close()) })
+		policy := access.Policy{Host: host, Role: certs.RoleWorker}
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/", nil)
+		request.RemoteAddr = "127.0.0.1:5000"
+		errs := map[string]error{"CheckCertificate": policy.CheckCertificate(request)}
+		policy.ProtectWith(func(request *http.Request) error {
+			errs["CheckRequest"] = access.CheckRequest(request)
+			return nil
+		}, http.NotFoundHandler()).ServeHTTP(httptest.NewRecorder(), request)
+		plain, wrapped := testcluster.ListenOnLoopback(t), wrappingListener{testcluster.ListenOnLoopback(t), hideConn}
+		serveListener(t, host, ServerOptions{}, plain)
+		serveListener(t, host, ServerOptions{Authorize: access.AllowConnection}, wrapped)
+		_, errs["CheckConnection"] = connectToListener(t, plain, nil)
+		_, errs["AllowConnection behind an opaque wrapper"] = connectToListener(t, wrapped, nil)
+		for name, err := range errs {
+			if !errors.Is(err, expectedErr) {
+				t.Errorf("%s has error %v, expected %v", name, err, expectedErr)
+			}
+		}
+	}
 }
 
 func TestOpenConnectionOfADecommissionedHostIsRefused(t *testing.T) {

@@ -25,8 +25,8 @@ const (
 )
 
 // NewHTTPHandler returns the HTTP/JSON API, whose paths start with /v1/. It refuses a verified client certificate
-// that lacks certs.RoleWorker in the host's cluster. It accepts callers without one: wrap it in an access.Policy.
-// A certificate that names a worker can act only as that worker.
+// that lacks certs.RoleWorker in the host's cluster. If the host runs without TLS, it accepts callers without one: wrap it
+// in an access.Policy. A certificate that names a worker can act only as that worker.
 func (s *Service) NewHTTPHandler() http.Handler {
 	mux, clusterID := http.NewServeMux(), s.host.Info().ClusterID
 	for pattern, handle := range map[string]func(*httpCall) error{
@@ -126,13 +126,7 @@ func (c *httpCall) finishTask() error {
 	return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
 }
 
-var errClientDisconnected = errors.New("the client has closed its side of the connection")
-
 func (c *httpCall) proposeCommand(command []byte) error {
-	// The request may have waited in the socket of a paused host, while its sender repeated it on another.
-	if listen.IsHTTPClientDisconnected(c.writer) {
-		return errClientDisconnected
-	}
 	result, err := c.shard.Group.Propose(c.request.Context(), command)
 	c.outcome = outcomeNames[result.Outcome]
 	if err != nil {

@@ -35,7 +35,7 @@ func TestServeChecksClusterAndRoleOnEveryPort(t *testing.T) {
 		"termraft://client/test/x termraft://unknown/test/x":      "",
 		"termraft://client/test/x termraft://worker/test/x":       "schedule",
 		"termraft://operator/staging/x termraft://monitor/test/x": "read",
-		"termraft://client/test/x":                                "read change schedule",
+		"termraft://client/test/x":                                "",
 		"termraft://operator/test/x":                              "read change schedule",
 		"termraft://host/test/2":                                  "read change schedule",
 	} {

@@ -76,6 +76,9 @@ func issueKeyPairs(
 			keyPairs[i].KeyPair, err = authority.IssueHost(*subject.HostID, options)
 		case !clientNamePattern.MatchString(subject.Name) || reservedNamePattern.MatchString(subject.Name):
 			err = errors.New(`expected a client name of letters, digits and _.@-, other than "ca" and "host-ID"`)
+		case len(subject.Roles) == 0:
+			err = errors.New("it has no role, and so no rights: remove its two files, and issue a new one with " +
+				"`termraft certs add-operator`, `add-worker` or `add-monitor`")
 		case subject.IsFrontend:
 			keyPairs[i].KeyPair, err = authority.IssueFrontend(clientName, validity)
 		default:

@@ -56,6 +56,15 @@ func TestRenewalThatWouldLoseANameIsRefused(t *testing.T) {
 	}
 }
 
+func TestRenewalOfACertificateWithoutARoleIsRefused(t *testing.T) {
+	t.Parallel()
+	directory := writeForeignCertificate(t, "test", "termraft://client/test/alice")
+	runOfflineCommand(t, exitFailure, "certs add-operator", "certs", "renew", "--dir="+directory)
+	require.NoError(t, removeKeyPair(directory, "alice"))
+	runOfflineCommand(t, 0, "operator", "certs", "add-operator", "alice", "--dir="+directory)
+	runOfflineCommand(t, 0, "alice", "certs", "renew", "--dir="+directory)
+}
+
 func TestListTakesTheClusterAndTheRolesFromTheURINames(t *testing.T) {
 	t.Parallel()
 	directory := writeForeignCertificate(t, "Infrastructure", "termraft://operator/test/alice")

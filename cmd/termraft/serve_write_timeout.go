@@ -24,7 +24,7 @@ func limitWriteTime(next http.Handler) http.Handler {
 
 type deadlineWriter struct{ http.ResponseWriter }
 
-// Unwrap lets http.ResponseController and listen.FindHTTPConn reach the connection.
+// Unwrap lets http.ResponseController reach the connection.
 func (w deadlineWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w deadlineWriter) extendDeadline() {

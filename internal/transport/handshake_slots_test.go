@@ -9,7 +9,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -64,20 +63,22 @@ func TestEstablishedConnectionsHoldNoHandshakeSlot(t *testing.T) {
 	})
 }
 
-func TestUnfinishedHandshakesDelayNoPeerForLong(t *testing.T) {
-	knownissue.ExpectFailure(t, "the peer is connected", func(t *testing.T) {
-		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-			dialer := startHost(t, network, 1)
-			startHost(t, network, 2)
-			for range listen.GetPeerHandshakeLimit() {
-				conn := requireValue(network.Dial(t.Context(), formatAddress(9), formatAddress(2)))
-				defer func() { _ = conn.Close() }()
-				requireValue(conn.Write([]byte{0}))
-				synctest.Wait()
-			}
-			dialer.sendText(2, "first")
-			time.Sleep(testTimeout)
-			expectEqual(t, "the peer is connected", dialer.getSender(2, wire.LaneData) != nil, true)
-		})
+func TestUnfinishedHandshakesDelayOnlyNewConnectionsUntilTheirTimeout(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		dialer, acceptor, connected := startHost(t, network, 1), startHost(t, network, 2), startHost(t, network, 3)
+		connected.sendText(2, "before")
+		acceptor.expectFrames(t, "before")
+		for range listen.GetPeerHandshakeLimit() {
+			conn := requireValue(network.Dial(t.Context(), formatAddress(9), formatAddress(2)))
+			defer func() { _ = conn.Close() }()
+			requireValue(conn.Write([]byte{0}))
+			synctest.Wait()
+		}
+		connected.sendText(2, "during")
+		acceptor.expectFrames(t, "before", "during")
+		time.Sleep(testTimeout)
+		dialer.sendText(2, "first")
+		time.Sleep(acceptor.config.getHandshakeTimeout())
+		expectEqual(t, "the peer is connected", dialer.getSender(2, wire.LaneData) != nil, true)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/admin"
 	"github.com/lorimer-scheduling/termraft/certs"
 )
@@ -39,7 +40,8 @@ func (c *directoryCluster) expectAwareOfDecommission(id hostID) {
 	expectEqual(c.T, "status of /serving", probe.Code, http.StatusServiceUnavailable)
 	for _, path := range []string{"/api/status", "/api/overview"} {
 		var report struct{ Problems []admin.Problem }
-		c.checkError(json.NewDecoder(sendRequest(admin.NewHandler(c.hosts[id], admin.Options{}), path).Body).Decode(&report))
+		handler := admin.NewHandler(c.hosts[id], admin.Options{AuthorizeRead: access.CheckOrigin})
+		c.checkError(json.NewDecoder(sendRequest(handler, path).Body).Decode(&report))
 		if len(report.Problems) != 1 || report.Problems[0].Kind != admin.ProblemDecommissioned {
 			c.Fatalf("%s has the problems %+v, expected only the decommission", path, report.Problems)
 		}
