@@ -31,6 +31,7 @@ const (
 	DefaultElectionTimeout        = time.Second
 	DefaultDeadHostTimeout        = 5 * time.Minute
 	DefaultMaxEntryBytes          = 8 << 20
+	DefaultMaxSessionValueBytes   = 24 << 20
 	DefaultMaxPendingBytes        = 256 << 20
 	DefaultChangeStreamRetention  = 5 * time.Minute
 	DefaultChangeStreamBytes      = 32 << 20
@@ -111,6 +112,9 @@ type Config struct {
 	// MaxPendingBytes limits the data that is proposed but not yet applied, and is shared fairly among the groups.
 	// Beyond it, proposals fail with [ErrOverloaded]. It must be at least twice MaxEntryBytes, and at most 768 MiB.
 	MaxPendingBytes int
+	// MaxSessionValueBytes limits the values of over 128 bytes that the host keeps for duplicates of [Group.ProposeOnce].
+	// It drops the oldest first; see [ErrValueUnavailable] and [ValueSizer]. The default is 24 MiB.
+	MaxSessionValueBytes int
 	// SnapshotLogBytes is the least growth of a group's log between two snapshots. A snapshot also waits until the log
 	// has grown by 2 to 2.25 times the size of the previous one, and for two election timeouts after it.
 	SnapshotLogBytes int
@@ -134,6 +138,7 @@ type Config struct {
 func (c *Config) applyDefaults() {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.DeadHostTimeout = cmp.Or(c.DeadHostTimeout, max(DefaultDeadHostTimeout, c.ElectionTimeout))
+	c.MaxSessionValueBytes = cmp.Or(c.MaxSessionValueBytes, DefaultMaxSessionValueBytes)
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, max(DefaultMaxPendingBytes, 2*c.MaxEntryBytes))
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
 	c.ChangeStreamRetention = cmp.Or(c.ChangeStreamRetention, DefaultChangeStreamRetention)
@@ -171,6 +176,8 @@ func (c *Config) validate() error {
 			c.MaxPendingBytes, minMaxPendingBytes, c.MaxEntryBytes)
 	case c.MaxEntryBytes < 0 || c.MaxEntryBytes > maxMaxEntryBytes:
 		return fmt.Errorf("Config.MaxEntryBytes is %d; it must be between 1 and %d", c.MaxEntryBytes, maxMaxEntryBytes)
+	case c.MaxSessionValueBytes < 0:
+		return fmt.Errorf("Config.MaxSessionValueBytes is %d; it must be positive", c.MaxSessionValueBytes)
 	case c.MaxPendingBytes > maxMaxPendingBytes:
 		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at most %d", c.MaxPendingBytes, maxMaxPendingBytes)
 	case c.ChangeStreamRetention < 0 || c.ChangeStreamBytes < 0:

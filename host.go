@@ -71,7 +71,7 @@ func (h *Host) newCoreConfig() host.Config {
 		IdentifyCertificate: c.adaptIdentityHook(),
 		DisableRelays:       c.DisableRelays, Zone: c.Zone, Metadata: c.Metadata, ElectionTimeout: c.ElectionTimeout,
 		AppVersion: c.AppVersion, DisableLeaderBalancing: c.DisableLeaderBalancing,
-		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxPendingBytes: c.MaxPendingBytes,
+		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxPendingBytes: c.MaxPendingBytes, MaxSessionValueBytes: c.MaxSessionValueBytes,
 		ChangeStreamRetention: c.ChangeStreamRetention, ChangeStreamBytes: c.ChangeStreamBytes,
 		SnapshotLogBytes: c.SnapshotLogBytes, SnapshotBytesPerSecond: c.SnapshotBytesPerSecond,
 		NewCatalogReplica: h.newCatalogReplica, DeadHostTimeout: c.DeadHostTimeout, IsSpare: c.Spare,

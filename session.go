@@ -31,11 +31,16 @@ var (
 
 var (
 	// ErrValueUnavailable goes with [Committed]: the call was a duplicate, and this replica received the original in a
-	// snapshot, so the result has the original's Index and Term but no Value.
+	// snapshot, or has dropped its value at [Config].MaxSessionValueBytes. The result has the original's Index and Term
+	// but no Value.
 	ErrValueUnavailable = session.ErrValueUnavailable
 	// ErrInvalidSession goes with [NotLeader]: the client id, the sequence number or the window is out of range.
 	ErrInvalidSession = errors.New("invalid session argument")
 )
+
+// ValueSizer is a value of Apply that reports its memory for [Config].MaxSessionValueBytes. Without it, strings and slices
+// are counted, also within structs, but nothing behind a pointer or in a map.
+type ValueSizer interface{ GetValueBytes() int }
 
 // RegisterClient returns a new id for [Group.ProposeOnce]. It has the time bound and the errors of [Group.Propose], and
 // is safe to call again after any error.

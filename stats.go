@@ -101,6 +101,10 @@ type Stats struct {
 	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
+	// SessionValueBytes is the used part of [Config].MaxSessionValueBytes. SessionValuesEvicted counts the values that
+	// this limit has dropped.
+	SessionValueBytes    int64
+	SessionValuesEvicted uint64
 	// DiskBytes is the size of the write-ahead log.
 	DiskBytes int64
 	// DiskCapacityBytes is the size of the volume, and DiskAvailableBytes the part that commands may still use. Both are
@@ -150,6 +154,7 @@ func (h *Host) Stats() Stats {
 	if impairment := s.Impairment.Load(); impairment != nil {
 		stats.Impairment = Impairment(*impairment)
 	}
+	stats.SessionValueBytes, stats.SessionValuesEvicted = h.core.SessionValues.GetUsage()
 	stats.FrozenShare = float64(s.FrozenPermille.Load()) / 1000
 	if err := s.DiskErr.Load(); err != nil {
 		stats.DiskErr = *err

@@ -35,6 +35,8 @@ func listHostValues(s *hostSample) []value {
 	return []value{
 		newCounter("proposals_refused_total", s.Refused, "Calls that this host did not admit because of overload."),
 		newGauge("congested", convertBool(s.Congested), "1 while the host limits admission because it cannot keep up."),
+		newGauge("session_value_bytes", s.SessionValueBytes, "Size of the values that sessions keep for duplicates."),
+		newCounter("session_values_evicted_total", s.SessionValuesEvicted, "Values that MaxSessionValueBytes has dropped."),
 		newGauge("pending_bytes", s.PendingBytes, "Size of the calls in progress."),
 		newCounter("loop_busy_seconds_total", s.LoopBusyTime.Seconds(), "Time that the event loop has spent working."),
 		newCounter("loop_steps_total", s.LoopSteps, "Batches of events that the event loop has handled."),

@@ -75,6 +75,12 @@ type Machine struct {
 	loadedTerm uint64
 }
 
+// SetValueCache limits the values that the sessions keep. Call it before the first Run.
+func (m *Machine) SetValueCache(cache *session.ValueCache) { m.sessions.Values = cache }
+
+// ReleaseValues frees the values that the sessions keep. Call it after the last Run.
+func (m *Machine) ReleaseValues() { m.sessions.ReleaseValues() }
+
 // maxUnreportedCalls bounds the Apply calls for which the loop waits before it learns of their progress.
 const maxUnreportedCalls = 16
 

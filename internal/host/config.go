@@ -43,7 +43,7 @@ type Config struct {
 
 	// MaxFrameBytes is the same on all hosts, so that the limit of an entry can be changed one host at a time.
 	MaxFrameBytes                            int
-	MaxPendingBytes                          int
+	MaxPendingBytes, MaxSessionValueBytes    int
 	SnapshotLogBytes, SnapshotBytesPerSecond int
 	ChangeStreamRetention                    time.Duration
 	ChangeStreamBytes                        int

@@ -22,6 +22,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/pull"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/survey"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -32,12 +33,13 @@ import (
 
 // Host connects the storage, engine, apply pool and catalog agent of one host. Its exported fields are set by Open.
 type Host struct {
-	Engine      *engine.Engine
-	Registry    *catalog.Registry
-	Agent       *engine.AgentRunner
-	Quota       admission.HostQuota
-	JobCounters job.Counters
-	Certificate *transport.CertificateMonitor // nil without TLS
+	Engine        *engine.Engine
+	Registry      *catalog.Registry
+	Agent         *engine.AgentRunner
+	Quota         admission.HostQuota
+	JobCounters   job.Counters
+	SessionValues session.ValueCache
+	Certificate   *transport.CertificateMonitor // nil without TLS
 
 	config        Config
 	pool          *apply.Pool
@@ -95,7 +97,8 @@ func Open(config Config) (*Host, error) {
 func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
 		Agent: engine.NewAgentRunner(), Quota: admission.HostQuota{LimitBytes: config.MaxPendingBytes},
-		config: *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
+		SessionValues: session.ValueCache{LimitBytes: config.MaxSessionValueBytes},
+		config:        *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
 		groups: newGroupTable(stored),
 	}
 	h.duplicateCheck.engineStarted = make(chan struct{})

@@ -81,6 +81,7 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion, ClusterID: h.config.ClusterID,
 		Histories: h.Registry,
 	}
+	r.mailbox.Machine.SetValueCache(&h.SessionValues)
 	r.Supervisor = job.NewSupervisor(job.Config{
 		Group: job.GroupName{ClusterID: h.config.ClusterID, ID: config.ID},
 		Jobs:  config.Jobs, ElectionTimeout: h.config.ElectionTimeout, Replica: (*replicaDriver)(r),
@@ -152,6 +153,7 @@ func (r *Replica) beginStop() {
 		go func() {
 			<-stop.GetDoneChannel()
 			r.host.pool.WaitDrained(&r.mailbox)
+			r.mailbox.Machine.ReleaseValues()
 			close(r.machineDone)
 			r.Supervisor.Refresh()
 			r.Supervisor.Wait()

@@ -69,7 +69,8 @@ func (t *Table) ReadHeader(reader io.Reader) error {
 }
 
 func (t *Table) decodeClients(encoded []byte) error {
-	*t = Table{}
+	t.ReleaseValues()
+	*t = Table{Values: t.Values}
 	d := wire.NewDecoder(encoded)
 	for d.Len() > 0 {
 		id := d.ReadFixed64()

@@ -34,7 +34,7 @@ type record struct {
 	checksum uint32 // of the command
 	// value is that of the entry at valueIndex. Both are local to one replica, and are not part of a snapshot.
 	valueIndex uint64
-	value      any
+	value      any // a result of ValueCache.storeValue
 }
 
 // client keeps, at records[s%len(records)], the highest applied sequence number s of each residue class. Commands may
@@ -42,6 +42,9 @@ type record struct {
 type client struct {
 	id      uint64
 	records []record
+	values  *ValueCache
+	// isRemoved says that only the effects of the current batch refer to the client.
+	isRemoved bool
 }
 
 func (c *client) getRecord(sequence uint64) *record {
@@ -50,6 +53,9 @@ func (c *client) getRecord(sequence uint64) *record {
 
 // Table holds the clients of one group. The zero value is empty. It must not be copied after its first use.
 type Table struct {
+	// Values, if set before the first use, limits the bytes of the clients' values.
+	Values *ValueCache
+
 	clients   map[uint64]*list.Element
 	byLastUse list.List // of *client, least recently used first
 	cost      uint64
@@ -75,25 +81,32 @@ type Effect struct {
 	IsNewCommand bool
 
 	result Result
-	record *record // of a new or duplicate command
+	// These are set for a new or duplicate command.
+	client *client
+	record *record
 }
 
 // SetValue stores the state machine's value for a new command.
 func (e *Effect) SetValue(value any) {
+	e.result.Value = value
+	if !e.client.isRemoved {
+		e.client.values.releaseValue(e.record.value)
+		value = e.client.values.storeValue(value)
+	}
 	e.record.value = value
 	e.record.valueIndex = e.result.Position.Index
 }
 
 // GetResult returns the result of the operation.
 func (e *Effect) GetResult() Result {
-	switch position := e.result.Position; {
-	case e.record == nil:
+	if e.record == nil || e.IsNewCommand {
 		return e.result
-	case e.record.valueIndex != position.Index:
-		return Result{Position: position, Err: ErrValueUnavailable}
-	default:
-		return Result{Position: position, Value: e.record.value}
 	}
+	position := e.result.Position
+	if value, isAvailable := e.client.values.loadValue(e.record.value); isAvailable && e.record.valueIndex == position.Index {
+		return Result{Position: position, Value: value}
+	}
+	return Result{Position: position, Err: ErrValueUnavailable}
 }
 
 func newRefusal(err error) Effect { return Effect{result: Result{Err: err}} }
@@ -140,7 +153,7 @@ func (c *client) recordCommand(position wire.Position, operation Operation) Effe
 	case r.checksum != checksum:
 		return newRefusal(fmt.Errorf("%w: sequence %d, at index %d", ErrSequenceReused, sequence, r.position.Index))
 	}
-	return Effect{IsNewCommand: isNew, result: Result{Position: r.position}, record: r}
+	return Effect{IsNewCommand: isNew, result: Result{Position: r.position}, client: c, record: r}
 }
 
 func (t *Table) hasCapacityFor(window uint64) bool { return t.cost+window+ClientOverhead <= Capacity }
@@ -149,7 +162,7 @@ func (t *Table) addClient(id, window uint64) *client {
 	if t.clients == nil {
 		t.clients = make(map[uint64]*list.Element)
 	}
-	added := &client{id: id, records: make([]record, window)}
+	added := &client{id: id, records: make([]record, window), values: t.Values}
 	t.clients[id] = t.byLastUse.PushBack(added)
 	t.cost += window + ClientOverhead
 	return added
@@ -157,6 +170,21 @@ func (t *Table) addClient(id, window uint64) *client {
 
 func (t *Table) removeClient(element *list.Element) {
 	removed := t.byLastUse.Remove(element).(*client)
+	removed.releaseValues()
 	delete(t.clients, removed.id)
 	t.cost -= uint64(len(removed.records)) + ClientOverhead
+}
+
+// ReleaseValues returns the table's bytes to Values. The table must apply no further command before a ReadHeader.
+func (t *Table) ReleaseValues() {
+	for _, element := range t.clients {
+		element.Value.(*client).releaseValues()
+	}
+}
+
+func (c *client) releaseValues() {
+	c.isRemoved = true
+	for i := range c.records {
+		c.values.releaseValue(c.records[i].value)
+	}
 }
