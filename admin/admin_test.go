@@ -103,7 +103,8 @@ func TestVerifiedCertificateIsAuthorizedAndLogged(t *testing.T) {
 		host := diagnosistest.StartCluster(t, 3, 1).GetHost(1)
 		request, certificate := newLocalRequest(http.MethodPost, "/api/drain"), &x509.Certificate{}
 		certificate.Subject.CommonName = "operator"
-		certificate.URIs = append(certificate.URIs, trust.MakeClientURI(host.Info().ClusterID, "operator"))
+		identity := trust.Identity{Kind: "operator", ClusterID: host.Info().ClusterID, Name: "operator"}
+		certificate.URIs = append(certificate.URIs, identity.MakeURI())
 		request.RemoteAddr = "192.0.2.1:1"
 		request.TLS = &tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{certificate}}}
 		var log strings.Builder

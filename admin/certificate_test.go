@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/json"
 	"errors"
 	"net/http"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
@@ -27,7 +29,11 @@ func TestExpiringCertificateMakesHostUnhealthy(t *testing.T) {
 		}
 		host := diagnosistest.StartSingleHost(t, termraft.Config{ClusterID: "test", Listener: listener, TLS: tlsConfig}, 1)
 		for _, expected := range []ProblemKind{"renewal_due", "certificate"} {
-			status := expectJSON[Status](t, host, http.MethodGet, "/api/status", http.StatusOK)
+			var status Status
+			response := serveRequest(host, Options{Authorize: access.CheckOrigin}, newLocalRequest(http.MethodGet, "/api/status"))
+			if err := json.Unmarshal(response.Body.Bytes(), &status); err != nil {
+				t.Fatal(err)
+			}
 			if status.Healthy || status.Problems[0].Kind != expected {
 				t.Errorf("the problems are %+v, expected %s", status.Problems, expected)
 			}

@@ -1,8 +1,10 @@
 package pebblestore_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -41,11 +43,13 @@ func checkReadDuringDeletion(t *testing.T) {
 	key := fmt.Appendf(nil, "%09d", cluster.Propose(1, []byte("value")).Index)
 	network, addresses := memnet.New(), map[termraft.HostID]string{}
 	var deletion sync.Once
+	var deletedHost termraft.HostID
 	for _, id := range cluster.GetHostIDs() {
 		store := cluster.GetStateMachine(id, 1)
 		deleteReplica := func() { // termrafttest does not set OnDeleted
 			require.NoError(t, cluster.GetHost(id).DeleteGroup(t.Context(), 1))
 			store.NewGroupConfig().OnDeleted()
+			deletedHost = id
 		}
 		replica := remote.Replica{Group: cluster.GetGroup(id, 1), Querier: storeQuerier{store, func() { deletion.Do(deleteReplica) }}}
 		server := remote.NewServer(cluster.GetHost(id), remote.ServerOptions{
@@ -67,4 +71,13 @@ func checkReadDuringDeletion(t *testing.T) {
 	require.NoError(t, err)
 	response := client.Do(t.Context(), remote.Request{Group: 1, Operation: remote.OperationRead, Data: key})
 	require.NoError(t, client.Close(), response.Err)
+	if string(response.Value.Data) != "value" {
+		t.Errorf("the value is %q, expected \"value\"", response.Value.Data)
+	}
+	// The cluster's final check also compares the erased store.
+	view, err := cluster.GetStateMachine(deletedHost%3+1, 1).Snapshot()
+	require.NoError(t, err)
+	var snapshot bytes.Buffer
+	_, err = view.WriteTo(&snapshot)
+	require.NoError(t, err, view.(io.Closer).Close(), cluster.GetStateMachine(deletedHost, 1).Restore(&snapshot))
 }

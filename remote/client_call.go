@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -112,14 +113,15 @@ func (c *Client) unlockAndRunCallbacks() {
 }
 
 func (c *Client) startCall(started *call) {
-	started.startedAt, started.outcome = time.Now(), termraft.NotLeader
+	now := time.Now()
+	started.startedAt, started.outcome = cmp.Or(started.request.StartedAt, now), termraft.NotLeader
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	c.inFlightCount++
 	if err := c.admitCall(started); err != nil {
 		c.failCall(started, err)
 	} else {
-		c.enqueueCall(started)
+		c.enqueueCall(started, now)
 	}
 }
 

@@ -31,9 +31,9 @@ type window struct {
 }
 
 // enqueueCall starts call, or queues it if its group's window is full.
-func (c *Client) enqueueCall(call *call) {
+func (c *Client) enqueueCall(call *call, now time.Time) {
 	if w := &call.route.window; w.activeCount < c.config.MaxInFlightPerGroup {
-		c.activateCall(call, call.startedAt)
+		c.activateCall(call, now)
 	} else {
 		w.queued = append(w.queued, call)
 	}

@@ -42,6 +42,9 @@ type Request struct {
 	Data []byte
 	// Tag is for the caller's use.
 	Tag uint64
+	// StartedAt is the time from which RetryTimeout counts. The default is the time of the call. Set it if this request
+	// continues the work of an earlier one.
+	StartedAt time.Time
 }
 
 // Value is a service's result of a command or a query.

@@ -185,14 +185,14 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, request.group)
 	}
 	c.inFlightCount.Add(1)
-	call := serverCall{connection: c, id: request.id, opcode: request.opcode}
+	call := serverCall{connection: c, id: request.id, opcode: request.opcode, querier: replica.Querier}
 	switch request.opcode {
 	case opcodeProposeIdempotent:
 		c.set.completions.Propose(replica.Group, request.data, call)
 	case opcodeProposeOnce:
 		c.set.completions.Add(replica.Group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
 	default:
-		call.querier, call.group, call.epoch = replica.Querier, replica.Group, replica.Group.GetStateEpoch()
+		call.group, call.epoch = replica.Group, replica.Group.GetStateEpoch()
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
 		c.set.completions.Add(replica.Group.ReadBarrierAsync(), call)

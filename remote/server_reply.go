@@ -7,6 +7,13 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
+// ResultEncoder is a [Querier] that also converts the values of its replica's Apply, and so can add current state to them.
+type ResultEncoder interface {
+	Querier
+	// EncodeReplicaResult is called in place of [ServerOptions].EncodeResult.
+	EncodeReplicaResult(termraft.Result) (Value, error)
+}
+
 func (s *Server) buildReply(completion *termraft.Completion[serverCall]) wireReply {
 	call := &completion.Tag
 	result := &completion.Result
@@ -37,6 +44,9 @@ func (s *Server) computeValue(call *serverCall, result *termraft.Result) (value 
 	defer s.recoverPanic(&err)
 	switch {
 	case call.opcode.isProposal():
+		if encoder, isEncoder := call.querier.(ResultEncoder); isEncoder {
+			return encoder.EncodeReplicaResult(*result)
+		}
 		return s.options.EncodeResult(*result)
 	case call.opcode.isRead() && call.checkState() == nil:
 		if querier, needsCaller := call.querier.(CallerQuerier); needsCaller {

@@ -33,7 +33,7 @@ func authorizeRequest(caller *remote.Caller, request remote.Request) error {
 			return err
 		}
 		return authorizeWorker(caller.WorkerID, command.Worker)
-	case Operation(request.Data[0]) == OperationGetWorker:
+	case getOperation(request.Data) == OperationGetWorker:
 		return authorizeWorker(caller.WorkerID, request.Data[1:])
 	}
 	return nil

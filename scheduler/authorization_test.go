@@ -61,7 +61,7 @@ func TestWorkerActsOnlyAsItself(t *testing.T) {
 		httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: test.tls, DisableKeepAlives: true}}
 		for _, call := range [][3]string{
 			{"GET", "workers/" + test.worker}, {"PUT", "workers/" + test.worker},
-			{"POST", "workers/" + test.worker + "/renew"}, {"POST", "tasks/t/finish", `{"worker": "` + test.worker + `"}`},
+			{"POST", "workers/" + test.worker + "/renew"}, {"POST", "tasks/t/finish?lease_clock=0&attempt=0", `{"worker": "` + test.worker + `"}`},
 		} {
 			url := httpServer.URL + "/v1/groups/1/" + call[1]
 			request, err := http.NewRequestWithContext(t.Context(), call[0], url, strings.NewReader(call[2]))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"net"
 	"time"
 
@@ -18,6 +17,11 @@ var ErrClientClosed = remote.ErrClientClosed
 
 // defaultMaxSessionWindow equals the default of ClientConfig.MaxInFlightPerGroup.
 const defaultMaxSessionWindow = 4096
+
+const (
+	defaultRetryTimeout = 10 * time.Second
+	defaultMaxInFlight  = 1 << 18
+)
 
 // ClientConfig configures a Client. Only one of Addresses and Seeds is required.
 type ClientConfig struct {
@@ -74,7 +78,7 @@ type Response struct {
 type Attempt struct {
 	Reply
 	Request Request
-	// Number counts the attempts of a request from 1.
+	// Number counts the attempts of a request from 1, and again from 1 after CodeStaleLeaseClock.
 	Number          int
 	Host            termraft.HostID
 	SentAt, EndedAt time.Time
@@ -87,10 +91,15 @@ type Attempt struct {
 
 // Client sends requests over the pipelined protocol. It routes each request to its group's leader, fails over to other
 // replicas and retries. It is safe for concurrent use.
-type Client struct{ remote *remote.Client }
+type Client struct {
+	remote *remote.Client
+	clocks clockCache
+}
 
 // NewClient validates config and returns a Client. It does not connect.
 func NewClient(config ClientConfig) (*Client, error) {
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	config.MaxInFlight = cmp.Or(config.MaxInFlight, defaultMaxInFlight)
 	remoteConfig := remote.ClientConfig{
 		Seeds: config.Seeds, Addresses: config.Addresses, Placement: config.Placement, TLS: config.TLS, Dial: config.Dial,
 		ElectionTimeout: config.ElectionTimeout, RetryTimeout: config.RetryTimeout, MaxInFlight: config.MaxInFlight,
@@ -99,8 +108,12 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if config.ObserveAttempt != nil {
 		remoteConfig.ObserveAttempt = func(attempt remote.Attempt) {
 			request := decodeRequest(&attempt.Request)
+			if request.Operation == operationGetLeaseClock {
+				return
+			}
 			config.ObserveAttempt(Attempt{
-				Reply: decodeReply(&attempt.Reply, &request), Request: request, Number: attempt.Number, Host: attempt.Host,
+				Reply: decodeReply(&attempt.Reply, &request, attempt.Request.Data), Request: request,
+				Number: attempt.Number, Host: attempt.Host,
 				SentAt: attempt.SentAt, EndedAt: attempt.EndedAt, Replied: attempt.Replied,
 				CallDuration: attempt.CallDuration,
 			})
@@ -112,7 +125,10 @@ func NewClient(config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{remote: client}, nil
+	return &Client{remote: client, clocks: clockCache{
+		remote: client, retryTimeout: config.RetryTimeout, maxWaiterCount: config.MaxInFlight,
+		groups: map[termraft.GroupID]*groupClock{},
+	}}, nil
 }
 
 // Close fails every unfinished request with ErrClientClosed and waits for the callbacks. It must not be called from a
@@ -122,32 +138,21 @@ func (c *Client) Close() error { return c.remote.Close() }
 // Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
 // for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
 func (c *Client) Send(request Request, done func(Response)) {
-	encoded, err := encodeRequest(&request)
-	if err != nil {
-		done(newRefusal(&request, err))
+	call := &clientCall{client: c, request: request}
+	if err := call.encodeRequest(); err != nil {
+		done(call.newRefusal(err))
 		return
 	}
-	c.remote.Send(encoded, func(response remote.Response) { done(decodeResponse(&response)) })
+	call.sendAsync(done)
 }
 
 // Do sends request and waits for its final result, or until ctx is done.
 func (c *Client) Do(ctx context.Context, request Request) Response {
-	encoded, err := encodeRequest(&request)
-	if err != nil {
-		return newRefusal(&request, err)
+	call := clientCall{client: c, request: request}
+	if err := cmp.Or(call.encodeRequest(), ctx.Err()); err != nil {
+		return call.newRefusal(err)
 	}
-	response := c.remote.Do(ctx, encoded)
-	return decodeResponse(&response)
-}
-
-func newRefusal(request *Request, cause error) Response {
-	err := fmt.Errorf("%w: %w", termraft.ErrNotLeader, cause)
-	return Response{Reply: Reply{Outcome: termraft.NotLeader, Err: err}, Request: *request}
-}
-
-func decodeResponse(encoded *remote.Response) Response {
-	request := decodeRequest(&encoded.Request)
-	return Response{Reply: decodeReply(&encoded.Reply, &request), Request: request, AttemptCount: encoded.AttemptCount}
+	return call.sendAndWait(ctx)
 }
 
 // getError returns Err, or else the error of Code.
@@ -188,7 +193,13 @@ func (c *Client) SubmitTask(ctx context.Context, group termraft.GroupID, task st
 	return c.proposeCommand(ctx, group, AppendSubmitTask(nil, task, spec))
 }
 
-// FinishTask reports that worker finished task. It gives ErrTaskNotAssigned if the task has moved to another worker.
+// FinishAttempt reports that worker finished task. attempt is the [Task].Attempt that the worker read when it began the
+// task. The error is ErrTaskNotAssigned if that assignment has ended, even if worker has the task again.
+func (c *Client) FinishAttempt(ctx context.Context, group termraft.GroupID, task, worker string, attempt uint64) error {
+	return c.proposeCommand(ctx, group, AppendFinishAttempt(nil, task, worker, attempt))
+}
+
+// FinishTask finishes task if it is assigned to worker, in any attempt. Workers use [Client.FinishAttempt].
 func (c *Client) FinishTask(ctx context.Context, group termraft.GroupID, task, worker string) error {
 	return c.proposeCommand(ctx, group, AppendFinishTask(nil, task, worker))
 }

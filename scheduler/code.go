@@ -20,6 +20,7 @@ const (
 	CodeGroupFull
 	CodeMalformed
 	CodeWorkerConflict
+	CodeStaleLeaseClock
 )
 
 // The errors that Code.Err returns.
@@ -28,7 +29,8 @@ var (
 	ErrWorkerConflict  = errors.New("the worker has another capacity; to change it, pass its current renewal index")
 	ErrTaskNotFound    = errors.New("the task was not submitted, or it finished and was collected")
 	ErrTaskConflict    = errors.New("a task with this ID and a different spec exists")
-	ErrTaskNotAssigned = errors.New("the task is not assigned to this worker")
+	ErrTaskNotAssigned = errors.New("the task is not assigned to this worker, or not in this attempt")
+	ErrStaleLeaseClock = errors.New("the command's lease clock is more than one lease old, or ahead of the group's")
 	ErrGroupFull       = fmt.Errorf("the group is at its limit of %d workers, %d tasks or %d bytes of specs",
 		MaxWorkersPerGroup, MaxTasksPerGroup, int64(MaxSpecBytesPerGroup))
 )
@@ -50,6 +52,8 @@ func (c Code) Err() error {
 		return ErrTaskNotAssigned
 	case CodeGroupFull:
 		return ErrGroupFull
+	case CodeStaleLeaseClock:
+		return ErrStaleLeaseClock
 	case CodeMalformed:
 		return ErrInvalidRequest
 	default:

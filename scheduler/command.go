@@ -28,6 +28,9 @@ const (
 	AdvanceLeaseClock
 	ExpireWorkers
 	AssignTasks
+	EnablePreconditions
+	// leaseClockPrefix precedes a lease clock and a client command. It is never the Kind of a Command.
+	leaseClockPrefix
 )
 
 // IsJobCommand reports whether only a leader job may issue commands of this kind.
@@ -42,11 +45,15 @@ type Command struct {
 	Payload  []byte // the payload of RenewLease, or the spec of SubmitTask
 	// JobTerm is the term of the job that issued a job command. Term fencing makes it equal to the entry's term.
 	JobTerm uint64
+	// Attempt is the assignment that FinishTask ends, if HasAttempt is set.
+	Attempt    uint64
+	HasAttempt bool
 
 	// isUnconditional marks a RegisterWorker from an older log, which has no renewalIndex and replaces any capacity.
 	isUnconditional bool
+	hasLeaseClock   bool
 	renewalIndex    uint64 // RegisterWorker: the worker's renewal index at which Capacity may replace another
-	clock           uint64 // AdvanceLeaseClock
+	clock           uint64 // AdvanceLeaseClock, or a command with hasLeaseClock
 	items           []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
 }
 
@@ -73,7 +80,14 @@ func AppendSubmitTask(buffer []byte, task string, spec []byte) []byte {
 	return append(appendField(append(buffer, byte(SubmitTask)), task), spec...)
 }
 
-// AppendFinishTask appends a command that finishes task if it is assigned to worker.
+// AppendFinishAttempt appends a command that finishes task if it is assigned to worker, and attempt is still its
+// [Task].Attempt.
+func AppendFinishAttempt(buffer []byte, task, worker string, attempt uint64) []byte {
+	return appendNumbers(AppendFinishTask(buffer, task, worker), attempt)
+}
+
+// AppendFinishTask appends a command that finishes task if it is assigned to worker, in any attempt. Workers use
+// [AppendFinishAttempt].
 func AppendFinishTask(buffer []byte, task, worker string) []byte {
 	return appendField(appendField(append(buffer, byte(FinishTask)), task), worker)
 }
@@ -93,6 +107,11 @@ func appendJobHeader(buffer []byte, kind CommandKind, jobTerm uint64) []byte {
 func DecodeCommand(data []byte) (Command, error) {
 	reader := fieldReader{rest: data}
 	command := Command{Kind: readBounded[CommandKind](&reader)}
+	if command.hasLeaseClock = command.Kind == leaseClockPrefix; command.hasLeaseClock {
+		if command.clock, command.Kind = reader.readNumber(), readBounded[CommandKind](&reader); !command.Kind.acceptsLeaseClock() {
+			reader.fail()
+		}
+	}
 	var err error
 	switch command.Kind {
 	case RegisterWorker:
@@ -109,11 +128,16 @@ func DecodeCommand(data []byte) (Command, error) {
 		err = validateID("task", command.Task)
 	case FinishTask:
 		command.Task, command.Worker = reader.readField(), reader.readField()
+		if command.HasAttempt = len(reader.rest) > 0; command.HasAttempt {
+			command.Attempt = reader.readNumber()
+		}
 		if err = validateID("task", command.Task); err == nil {
 			err = validateID("worker", command.Worker)
 		}
 	case AdvanceLeaseClock:
 		command.JobTerm, command.clock = reader.readNumber(), reader.readNumber()
+	case EnablePreconditions:
+		command.JobTerm = reader.readNumber()
 	case ExpireWorkers, AssignTasks:
 		command.JobTerm = reader.readNumber()
 		command.items = reader.rest

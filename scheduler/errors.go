@@ -34,6 +34,8 @@ var errorKinds = []errorKind{
 	{ErrTaskNotAssigned, "task_not_assigned", http.StatusConflict},
 	{ErrGroupFull, "group_full", http.StatusInsufficientStorage},
 	{ErrWorkerConflict, "worker_conflict", http.StatusConflict},
+	{ErrStaleLeaseClock, "stale_lease_clock", http.StatusPreconditionFailed},
+	{errPreconditionRequired, "precondition_required", http.StatusPreconditionRequired},
 	{termraft.ErrDiskFull, "disk_full", http.StatusInsufficientStorage},
 }
 

@@ -19,8 +19,8 @@ import (
 const (
 	// DefaultCapacity is the capacity of a worker that registers over HTTP without one.
 	DefaultCapacity = 8
-	// MaxSpecBytes is the largest spec that fits in MaxCommandBytes with any task ID.
-	MaxSpecBytes     = MaxCommandBytes - MaxIDBytes - 3
+	// MaxSpecBytes is the largest spec that fits in MaxCommandBytes with any task ID and lease clock.
+	MaxSpecBytes     = MaxCommandBytes - MaxIDBytes - 3 - maxLeaseClockBytes
 	maxJSONBodyBytes = 4096
 )
 
@@ -42,7 +42,7 @@ func (s *Service) NewHTTPHandler() http.Handler {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("X-Content-Type-Options", "nosniff")
 			writer.Header().Set("Cache-Control", "no-store")
-			call := &httpCall{writer: writer, request: request}
+			call := &httpCall{writer: writer, request: request, isUpgradeFinalized: s.host.IsUpgradeFinalized()}
 			if request.TLS != nil && len(request.TLS.VerifiedChains) > 0 {
 				call.callerID = certs.FindWorkerID(request.TLS.VerifiedChains[0][0], clusterID)
 			}
@@ -69,6 +69,8 @@ type httpCall struct {
 	worker, task string
 	callerID     string // the worker that the client's certificate names, if any
 	outcome      string // empty until a command has been proposed
+
+	isUpgradeFinalized bool
 }
 
 func (c *httpCall) parsePath(service *Service) error {
@@ -100,7 +102,11 @@ func (c *httpCall) registerWorker() error {
 	if err := decodeBody(c, &body); err != nil {
 		return err
 	}
-	return c.proposeCommand(AppendUpdateWorker(nil, c.worker, body.Capacity, body.RenewalIndex))
+	prefix, err := c.encodeLeaseClock()
+	if err != nil {
+		return err
+	}
+	return c.proposeCommand(AppendUpdateWorker(prefix, c.worker, body.Capacity, body.RenewalIndex))
 }
 
 func (c *httpCall) renewLease() error { return c.proposeCommand(AppendRenewLease(nil, c.worker, nil)) }
@@ -110,7 +116,11 @@ func (c *httpCall) submitTask() error {
 	if err != nil {
 		return err
 	}
-	return c.proposeCommand(AppendSubmitTask(nil, c.task, spec))
+	prefix, err := c.encodeLeaseClock()
+	if err != nil {
+		return err
+	}
+	return c.proposeCommand(AppendSubmitTask(prefix, c.task, spec))
 }
 
 func (c *httpCall) finishTask() error {
@@ -123,7 +133,18 @@ func (c *httpCall) finishTask() error {
 	if err := c.checkWorker(body.Worker); err != nil {
 		return err
 	}
-	return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
+	prefix, err := c.encodeLeaseClock()
+	if err != nil {
+		return err
+	}
+	attempt, isEnforced, err := c.parsePrecondition("attempt")
+	if err != nil {
+		return err
+	}
+	if !isEnforced {
+		return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
+	}
+	return c.proposeCommand(AppendFinishAttempt(prefix, c.task, body.Worker, attempt))
 }
 
 func (c *httpCall) proposeCommand(command []byte) error {
@@ -140,10 +161,11 @@ func (c *httpCall) proposeCommand(command []byte) error {
 		return err
 	}
 	writeJSON(c.writer, http.StatusOK, struct {
-		Outcome string `json:"outcome"`
-		Index   uint64 `json:"index"`
-		Term    uint64 `json:"term"`
-	}{c.outcome, result.Index, result.Term})
+		Outcome    string  `json:"outcome"`
+		Index      uint64  `json:"index"`
+		Term       uint64  `json:"term"`
+		LeaseClock *uint64 `json:"lease_clock,omitempty"`
+	}{c.outcome, result.Index, result.Term, c.getLeaseClock()})
 	return nil
 }
 
@@ -172,7 +194,10 @@ func (c *httpCall) getWorker() error {
 	if !found {
 		return ErrWorkerNotFound
 	}
-	writeJSON(c.writer, http.StatusOK, worker)
+	writeJSON(c.writer, http.StatusOK, struct {
+		Worker
+		LeaseClock *uint64 `json:"lease_clock,omitempty"`
+	}{worker, c.getLeaseClock()})
 	return nil
 }
 
@@ -193,11 +218,13 @@ func (c *httpCall) getTask() error {
 		return err
 	}
 	writeJSON(c.writer, http.StatusOK, struct {
-		ID        string `json:"id"`
-		State     string `json:"state"`
-		Worker    string `json:"worker,omitempty"`
-		SpecBytes int    `json:"spec_bytes"`
-	}{task.ID, task.State.String(), task.Worker, len(task.Spec)})
+		ID         string  `json:"id"`
+		State      string  `json:"state"`
+		Worker     string  `json:"worker,omitempty"`
+		SpecBytes  int     `json:"spec_bytes"`
+		Attempt    uint64  `json:"attempt"`
+		LeaseClock *uint64 `json:"lease_clock,omitempty"`
+	}{task.ID, task.State.String(), task.Worker, len(task.Spec), task.Attempt, c.getLeaseClock()})
 	return nil
 }
 
@@ -251,10 +278,11 @@ func (c *httpCall) writeError(err error) {
 		c.writer.Header().Set("Retry-After", "1")
 	}
 	writeJSON(c.writer, kind.httpStatus, struct {
-		Error   string `json:"error"`
-		Message string `json:"message"`
-		Outcome string `json:"outcome,omitempty"`
-	}{kind.name, err.Error(), c.outcome})
+		Error      string  `json:"error"`
+		Message    string  `json:"message"`
+		Outcome    string  `json:"outcome,omitempty"`
+		LeaseClock *uint64 `json:"lease_clock,omitempty"`
+	}{kind.name, err.Error(), c.outcome, c.getLeaseClock()})
 }
 
 func writeJSON[T any](writer http.ResponseWriter, status int, value T) {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,14 +15,29 @@ const (
 	jobCommandBytes = 16 << 10
 	// jobRetryDelay is the delay after a proposal that was refused or timed out.
 	jobRetryDelay = 20 * time.Millisecond
+	// finalizationPollInterval is how often a group without preconditions checks whether the upgrade is finalized.
+	finalizationPollInterval = time.Second
 )
 
 // NewJobs returns the leader jobs of m's group: lease expiry and the task reconciler. They keep no state of their own,
 // so a term of any length makes progress, and they block while there is nothing to do.
+// Only the jobs of a [Service] commit EnablePreconditions.
 func (m *StateMachine) NewJobs(leaseDuration time.Duration) []termraft.Job {
+	return m.newJobs(leaseDuration, nil)
+}
+
+// newJobs returns jobs that commit EnablePreconditions first, once host, which may be nil, has finalized its upgrade.
+func (m *StateMachine) newJobs(leaseDuration time.Duration, host *termraft.Host) []termraft.Job {
 	return []termraft.Job{
 		newJob("lease-expiry", m.leaseJobSignal, func(term uint64) ([]byte, time.Duration) {
-			return m.planLeaseCommand(term, leaseDuration/ticksPerLease)
+			command, delay := m.planLeaseCommand(term, leaseDuration/ticksPerLease)
+			switch {
+			case host == nil || m.hasPreconditions():
+				return command, delay
+			case host.IsUpgradeFinalized():
+				return appendJobHeader(nil, EnablePreconditions, term), 0
+			}
+			return command, min(cmp.Or(delay, finalizationPollInterval), finalizationPollInterval)
 		}),
 		newJob("task-reconciler", m.reconcilerSignal, func(term uint64) ([]byte, time.Duration) {
 			return m.planAssignments(term), 0

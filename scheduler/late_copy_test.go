@@ -14,7 +14,6 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -38,6 +37,7 @@ func newLateCopyFixture(t *testing.T) *lateCopyFixture {
 		termrafttest.Config[*StateMachine]{HostCount: 1, NewStateMachine: NewStateMachine})}
 	f.WaitForLeader(testGroup)
 	f.state = f.GetStateMachine(1, testGroup)
+	f.Propose(testGroup, enableCommand)
 	service, err := NewService(f.GetHost(1), Options{})
 	checkError(t, err)
 	service.shards[testGroup] = &Shard{Group: f.GetGroup(1, testGroup), State: f.state}
@@ -82,6 +82,12 @@ func (f *lateCopyFixture) deliverLateCopy() {
 	previousIndex := group.Status().AppliedIndex
 	f.network.HealAll()
 	f.WaitUntil("the late copy is in the log", func() bool { return group.Status().AppliedIndex > previousIndex })
+}
+
+func (f *lateCopyFixture) advanceClock(tickCount int) {
+	for range tickCount {
+		f.Propose(testGroup, AppendAdvanceLeaseClock(nil, 1, f.state.GetSummary().LeaseClock+1))
+	}
 }
 
 func (f *lateCopyFixture) assignTask() {
@@ -133,9 +139,7 @@ func TestLateCopySubmitsNoFinishedTask(t *testing.T) {
 		checkError(f.t, f.sendWithLateCopy(AppendSubmitTask(nil, "t", nil), isRepeated).Err())
 		f.assignTask()
 		f.Propose(testGroup, AppendFinishTask(nil, "t", "w"))
-		for clock := range uint64(FinishedTaskRetention*ticksPerLease + 1) {
-			f.Propose(testGroup, AppendAdvanceLeaseClock(nil, 1, clock+1))
-		}
+		f.advanceClock(FinishedTaskRetention*ticksPerLease + 1)
 		f.deliverLateCopy()
 		if task, exists := f.state.GetTask("t"); exists {
 			f.t.Errorf("the task is %v, expected that it is collected", task.State)
@@ -169,25 +173,24 @@ func TestLateCopyHasNoEffectAfterARepetitionBesideAnotherCommand(t *testing.T) {
 
 // A proxy can deliver a request on a connection that stays open after the sender has given up.
 func TestLateHTTPRequestOnAnOpenConnectionRegistersNoExpiredWorker(t *testing.T) {
-	knownissue.ExpectFailure(t, "the expired worker is registered again", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const httpAddress = "server:7101"
-			f := newLateCopyFixture(t)
-			listener, err := f.network.Listen(httpAddress)
-			checkError(t, err)
-			server := &http.Server{Handler: f.handler, ReadHeaderTimeout: time.Hour}
-			go func() { _ = server.Serve(listener) }()
-			defer func() { _ = server.Close() }()
-			conn, err := f.network.Dial(t.Context(), "proxy", httpAddress)
-			checkError(t, err)
-			defer func() { _ = conn.Close() }()
-			f.network.Cut("proxy", httpAddress)
-			_, err = fmt.Fprint(conn, "PUT /v1/groups/1/workers/w HTTP/1.1\r\nHost: localhost\r\n\r\n")
-			checkError(t, err)
-			if response := callHandler(f.handler, http.MethodPut, "1/workers/w", nil); response.Code != http.StatusOK {
-				t.Fatalf("the repetition has status %d, expected 200", response.Code)
-			}
-			f.expectWorkerStaysExpired()
-		})
+	synctest.Test(t, func(t *testing.T) {
+		const httpAddress = "server:7101"
+		f := newLateCopyFixture(t)
+		listener, err := f.network.Listen(httpAddress)
+		checkError(t, err)
+		server := &http.Server{Handler: f.handler, ReadHeaderTimeout: time.Hour}
+		go func() { _ = server.Serve(listener) }()
+		defer func() { _ = server.Close() }()
+		conn, err := f.network.Dial(t.Context(), "proxy", httpAddress)
+		checkError(t, err)
+		defer func() { _ = conn.Close() }()
+		f.network.Cut("proxy", httpAddress)
+		_, err = fmt.Fprint(conn, "PUT /v1/groups/1/workers/w?lease_clock=0 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		checkError(t, err)
+		if response := callHandler(f.handler, http.MethodPut, "1/workers/w?lease_clock=0", nil); response.Code != http.StatusOK {
+			t.Fatalf("the repetition has status %d, expected 200", response.Code)
+		}
+		f.advanceClock(ticksPerLease + 1)
+		f.expectWorkerStaysExpired()
 	})
 }

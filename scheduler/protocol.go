@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -15,7 +16,22 @@ const (
 	OperationPropose Operation = iota
 	OperationGetWorker
 	OperationGetTask
+	operationGetLeaseClock
 )
+
+// extendedQueryFlag in the first byte of a query adds the lease clock and the attempts to its value. Hosts of a release
+// without those refuse it.
+const extendedQueryFlag = 0x40
+
+func getOperation(query []byte) Operation { return Operation(query[0] &^ extendedQueryFlag) }
+
+func isExtendedQuery(query []byte) bool { return query[0]&extendedQueryFlag != 0 }
+
+// isRefusedByOldHost reports whether a host did not know the query of response, which the client has validated.
+func isRefusedByOldHost(response *remote.Response) bool {
+	return response.Request.Operation == remote.OperationRead && Operation(response.Request.Data[0]) > OperationGetTask &&
+		errors.Is(response.Err, ErrInvalidRequest)
+}
 
 // Reply is the result of an attempt or of a request.
 type Reply struct {
@@ -36,7 +52,10 @@ func encodeRequest(request *Request) (remote.Request, error) {
 	encoded := remote.Request{Group: request.Group, Tag: request.Tag}
 	if request.Operation != OperationPropose {
 		encoded.Operation = remote.OperationRead
-		encoded.Data = append(append(make([]byte, 0, 1+len(request.ID)), byte(request.Operation)), request.ID...)
+		encoded.Data = append(append(make([]byte, 0, 1+len(request.ID)), byte(request.Operation)|extendedQueryFlag), request.ID...)
+		if request.Operation > OperationGetTask {
+			return encoded, fmt.Errorf("%w: unknown operation %d", ErrInvalidRequest, request.Operation)
+		}
 		return encoded, validateQuery(encoded.Data)
 	}
 	encoded.Operation, encoded.Data = remote.OperationPropose, request.Command
@@ -53,27 +72,33 @@ func encodeRequest(request *Request) (remote.Request, error) {
 // decodeRequest reverses encodeRequest.
 func decodeRequest(encoded *remote.Request) Request {
 	if encoded.Operation != remote.OperationRead {
-		return Request{Group: encoded.Group, Command: encoded.Data, Tag: encoded.Tag}
+		return Request{Group: encoded.Group, Command: TrimLeaseClock(encoded.Data), Tag: encoded.Tag}
 	}
 	return Request{
-		Group: encoded.Group, Operation: Operation(encoded.Data[0]), ID: string(encoded.Data[1:]), Tag: encoded.Tag,
+		Group: encoded.Group, Operation: getOperation(encoded.Data), ID: string(encoded.Data[1:]), Tag: encoded.Tag,
 	}
 }
 
-func validateRequest(operation remote.Operation, data []byte) error {
+func (s *Service) validateRequest(operation remote.Operation, data []byte) error {
 	if operation == remote.OperationRead {
 		return validateQuery(data)
 	}
-	return validateClientCommand(data)
+	err := validateClientCommand(data)
+	if err == nil && operation == remote.OperationProposeIdempotent && s.host.IsUpgradeFinalized() {
+		return requireLeaseClock(data)
+	}
+	return err
 }
 
 func validateQuery(query []byte) error {
 	switch {
 	case len(query) == 0:
 		return fmt.Errorf("%w: the query is empty", ErrInvalidRequest)
-	case Operation(query[0]) == OperationGetWorker:
+	case Operation(query[0]) == operationGetLeaseClock && len(query) == 1:
+		return nil
+	case getOperation(query) == OperationGetWorker:
 		return validateID("worker", query[1:])
-	case Operation(query[0]) == OperationGetTask:
+	case getOperation(query) == OperationGetTask:
 		return validateID("task", query[1:])
 	}
 	return fmt.Errorf("%w: unknown operation %d", ErrInvalidRequest, query[0])
@@ -84,9 +109,12 @@ func encodeValue(code Code, data []byte) remote.Value {
 	return remote.Value{Code: uint8(code - CodeOK), Data: data}
 }
 
-func encodeResult(result termraft.Result) (remote.Value, error) {
+func decodeCode(value remote.Value) Code { return Code(value.Code) + CodeOK }
+
+// EncodeReplicaResult implements remote.ResultEncoder.
+func (q querier) EncodeReplicaResult(result termraft.Result) (remote.Value, error) {
 	code, err := getCode(&result)
-	return encodeValue(code, nil), err
+	return encodeValue(code, q.state.getEncodedClock()), err
 }
 
 // getCode fails if a wrapper of the state machine did not return the value of StateMachine.Apply.
@@ -105,7 +133,15 @@ func (q querier) Query(query []byte) (remote.Value, error) { return q.QueryAs(&r
 
 // QueryAs implements remote.CallerQuerier. Worker.ID and Task.ID are not transmitted.
 func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, error) {
-	if Operation(query[0]) == OperationGetTask {
+	if Operation(query[0]) == operationGetLeaseClock {
+		return encodeValue(CodeOK, q.state.getEncodedClock()), nil
+	}
+	var data []byte
+	isExtended := isExtendedQuery(query)
+	if isExtended {
+		data = appendField(nil, q.state.getEncodedClock())
+	}
+	if getOperation(query) == OperationGetTask {
 		task, exists := q.state.GetTask(string(query[1:]))
 		if !exists {
 			return encodeValue(CodeTaskNotFound, nil), nil
@@ -113,40 +149,54 @@ func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, err
 		if !mayReadSpec(caller.WorkerID, &task) {
 			return encodeValue(CodeTaskNotAssigned, nil), nil
 		}
-		data := appendField(appendNumbers(nil, uint64(task.State)), task.Worker)
+		if data = appendField(appendNumbers(data, uint64(task.State)), task.Worker); isExtended {
+			data = appendNumbers(data, task.Attempt)
+		}
 		return encodeValue(CodeOK, append(data, task.Spec...)), nil
 	}
 	worker, exists := q.state.GetWorker(string(query[1:]))
 	if !exists {
 		return encodeValue(CodeWorkerNotFound, nil), nil
 	}
-	data := appendNumbers(nil, worker.RenewalIndex, uint64(worker.Capacity))
-	for _, task := range worker.Tasks {
-		data = appendField(data, task)
+	data = appendNumbers(data, worker.RenewalIndex, uint64(worker.Capacity))
+	for index, task := range worker.Tasks {
+		if data = appendField(data, task); isExtended {
+			data = appendNumbers(data, worker.Attempts[index])
+		}
 	}
 	return encodeValue(CodeOK, data), nil
 }
 
-// decodeReply returns the typed form of the reply to request.
-func decodeReply(encoded *remote.Reply, request *Request) Reply {
+// decodeReply returns the typed form of the reply to request, which was sent as requestData.
+func decodeReply(encoded *remote.Reply, request *Request, requestData []byte) Reply {
 	reply := Reply{Outcome: encoded.Outcome, Index: encoded.Index, Term: encoded.Term, Err: encoded.Err}
 	if reply.Err != nil {
 		return reply
 	}
-	reply.Code = Code(encoded.Value.Code) + CodeOK
+	reply.Code = decodeCode(encoded.Value)
 	if reply.Code != CodeOK || request.Operation == OperationPropose {
 		return reply
 	}
-	reader := fieldReader{rest: encoded.Value.Data}
+	reader, isExtended := fieldReader{rest: encoded.Value.Data}, isExtendedQuery(requestData)
+	if isExtended {
+		reader.readField() // the lease clock
+	}
+	readAttempt := func() uint64 {
+		if !isExtended {
+			return 0
+		}
+		return reader.readNumber()
+	}
 	if request.Operation == OperationGetTask {
 		reply.Task = Task{
 			ID: request.ID, State: readBounded[TaskState](&reader), Worker: string(reader.readField()),
-			Spec: reader.readRest(),
+			Attempt: readAttempt(), Spec: reader.readRest(),
 		}
 	} else {
 		reply.Worker = Worker{ID: request.ID, RenewalIndex: reader.readNumber(), Capacity: readBounded[uint16](&reader)}
 		for len(reader.rest) > 0 {
 			reply.Worker.Tasks = append(reply.Worker.Tasks, string(reader.readField()))
+			reply.Worker.Attempts = append(reply.Worker.Attempts, readAttempt())
 		}
 	}
 	if reader.failed {

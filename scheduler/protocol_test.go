@@ -26,6 +26,11 @@ func TestOnlyRenewalsAllowASecondCopy(t *testing.T) {
 func TestDocumentedFramesAreServed(t *testing.T) {
 	t.Parallel()
 	_, address := startSingleHost(t)
+	client := newTestClient(t, ClientConfig{Seeds: []string{address}})
+	waitUntil(t, "the preconditions are enabled", func() bool {
+		reply, _ := client.remote.Read(t.Context(), testGroup, []byte{byte(operationGetLeaseClock)})
+		return len(reply.Value.Data) > 0
+	})
 	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 	checkError(t, err)
 	defer func() { checkError(t, conn.Close()) }()
@@ -38,7 +43,7 @@ func TestDocumentedFramesAreServed(t *testing.T) {
 		expectedBody   string
 	}{
 		{firstHostHandshake, []uint64{0, 0, 0, 1}, "test"},
-		{"\x0a\x00\x00\x00\x01\x01\x00\x03\x01tspec", []uint64{1, 0, 2, 1}, ""},
+		{"\x0c\x00\x00\x00\x01\x01\x00\x09\x00\x03\x01tspec", []uint64{1, 0, 2, 1}, "\x00"},
 		{"\x04\x00\x00\x00\x02\x01\x02t", []uint64{2, 2, 2, 1}, "\x01\x00spec"},
 		{"\x04\x00\x00\x00\x03\x01\x01w", []uint64{3, 1, 2, 2}, ""},
 		{"\x03\x00\x00\x00\x04\x01\x03", []uint64{4, 3, 2, 1}, ""},

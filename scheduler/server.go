@@ -23,7 +23,7 @@ type Server = remote.Server
 // NewServer returns a Server for the groups of s.
 func (s *Service) NewServer(options ServerOptions) *Server {
 	return remote.NewServer(s.host, remote.ServerOptions{
-		Authorize: options.Authorize, FindReplica: s.findReplica, Validate: validateRequest, EncodeResult: encodeResult,
+		Authorize: options.Authorize, FindReplica: s.findReplica, Validate: s.validateRequest,
 		AuthorizeRequest: authorizeRequest, Logger: s.options.Logger,
 	})
 }

@@ -74,7 +74,7 @@ func (s *Service) StartGroup(id termraft.GroupID, initialVoters []termraft.HostI
 	}
 	state := NewStateMachine()
 	config := termraft.GroupConfig{
-		ID: id, InitialVoters: initialVoters, StateMachine: state, Jobs: state.NewJobs(s.options.LeaseDuration),
+		ID: id, InitialVoters: initialVoters, StateMachine: state, Jobs: state.newJobs(s.options.LeaseDuration, s.host),
 		OnDeleted: func() { s.releaseShard(id) },
 	}
 	if s.options.ConfigureGroup != nil {

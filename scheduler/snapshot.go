@@ -7,7 +7,9 @@ import (
 	"time"
 )
 
-const snapshotVersion = 1
+// A group writes attemptSnapshotVersion only after EnablePreconditions, so that a rollback can read its snapshots until
+// then. That version adds the attempt to each task.
+const initialSnapshotVersion, attemptSnapshotVersion = 1, 2
 
 // A snapshot is a sequence of frames, one for each record: the header, each worker followed by its tasks, the pending
 // tasks, the finished tasks, and the end marker. Records are in list order, so replicas at the same log index write the
@@ -31,7 +33,11 @@ func (m *StateMachine) Snapshot() (io.WriterTo, error) {
 // WriteTo implements io.WriterTo.
 func (s *replicatedState) WriteTo(output io.Writer) (int64, error) {
 	writer := snapshotWriter{output: output}
-	writer.writeRecord("", "", nil, recordHeader, snapshotVersion, s.clock)
+	version := uint64(initialSnapshotVersion)
+	if s.hasPreconditions {
+		version = attemptSnapshotVersion
+	}
+	writer.writeRecord("", "", nil, recordHeader, version, s.clock)
 	for _, worker := range s.workers.iterate(s.renewalOrder) {
 		writer.writeRecord(worker.id, "", nil,
 			recordWorker, worker.renewalIndex, worker.renewalClock, uint64(worker.capacity))
@@ -46,8 +52,11 @@ func (s *replicatedState) WriteTo(output io.Writer) (int64, error) {
 
 func (s *replicatedState) writeTasks(writer *snapshotWriter, tasks list) {
 	for _, task := range s.tasks.iterate(tasks) {
-		writer.writeRecord(task.id, task.worker, task.spec,
-			recordTask, uint64(task.state), task.finishClock, uint64(task.specChecksum))
+		numbers := []uint64{recordTask, uint64(task.state), task.finishClock, uint64(task.specChecksum), task.attempt}
+		if !s.hasPreconditions {
+			numbers = numbers[:len(numbers)-1]
+		}
+		writer.writeRecord(task.id, task.worker, task.spec, numbers...)
 	}
 }
 
@@ -98,6 +107,7 @@ func (m *StateMachine) Restore(input io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.tickAppliedAt = restored, time.Now()
+	m.publishLeaseClock()
 	return nil
 }
 
@@ -108,10 +118,11 @@ func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error
 	case isFirst != (kind == recordHeader):
 		reader.fail()
 	case kind == recordHeader:
-		if version := reader.readNumber(); version != snapshotVersion {
-			return false, fmt.Errorf("format version is %d, expected %d", version, snapshotVersion)
+		version := reader.readNumber()
+		if version != initialSnapshotVersion && version != attemptSnapshotVersion {
+			return false, fmt.Errorf("format version is %d, expected %d or %d", version, initialSnapshotVersion, attemptSnapshotVersion)
 		}
-		s.clock = reader.readNumber()
+		s.clock, s.hasPreconditions = reader.readNumber(), version == attemptSnapshotVersion
 	case kind == recordWorker && s.workerSlots[id] == 0:
 		s.insertWorker(workerRecord{
 			id: id, renewalIndex: reader.readNumber(), renewalClock: reader.readNumber(),
@@ -131,8 +142,12 @@ func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error
 func (s *state) restoreTask(reader *fieldReader, id, workerID string) {
 	task := taskRecord{
 		id: id, worker: workerID, state: readBounded[TaskState](reader), finishClock: reader.readNumber(),
-		specChecksum: readBounded[uint32](reader), spec: bytes.Clone(reader.readRest()),
+		specChecksum: readBounded[uint32](reader),
 	}
+	if s.hasPreconditions {
+		task.attempt = reader.readNumber()
+	}
+	task.spec = bytes.Clone(reader.readRest())
 	switch workerSlot := s.workerSlots[workerID]; {
 	case task.state == TaskPending:
 		s.insertTask(&s.pendingTasks, task)

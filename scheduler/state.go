@@ -37,6 +37,7 @@ type taskRecord struct {
 	worker       string // the assignee, or the worker that finished the task
 	spec         []byte // immutable; nil once finished
 	finishClock  uint64
+	attempt      uint64 // see Task.Attempt
 	specChecksum uint32 // detects the reuse of an ID, also after spec is dropped
 	state        TaskState
 }
@@ -51,6 +52,8 @@ type replicatedState struct {
 	renewalOrder  list // all workers, least recently renewed first
 	pendingTasks  list
 	finishedTasks list // in order of finishClock
+	// hasPreconditions says that EnablePreconditions has been applied.
+	hasPreconditions bool
 }
 
 // state is replicatedState with the indexes that are derived from it.
@@ -71,6 +74,9 @@ func newState() state {
 }
 
 func (s *state) applyCommand(command *Command, index uint64) Code {
+	if code := s.checkLeaseClock(command); code != CodeOK {
+		return code
+	}
 	switch command.Kind {
 	case RegisterWorker:
 		return s.registerWorker(command, index)
@@ -79,7 +85,9 @@ func (s *state) applyCommand(command *Command, index uint64) Code {
 	case SubmitTask:
 		return s.submitTask(command.Task, command.Payload)
 	case FinishTask:
-		return s.finishTask(command.Task, command.Worker)
+		return s.finishTask(command)
+	case EnablePreconditions:
+		s.hasPreconditions = true
 	case AdvanceLeaseClock:
 		s.advanceClock(command.clock)
 	case ExpireWorkers:
@@ -88,7 +96,7 @@ func (s *state) applyCommand(command *Command, index uint64) Code {
 		}
 	case AssignTasks:
 		for items := (fieldReader{rest: command.items}); len(items.rest) > 0; {
-			s.assignTask(items.readField(), items.readField())
+			s.assignTask(items.readField(), items.readField(), index)
 		}
 	}
 	return CodeOK
@@ -169,13 +177,13 @@ func (s *state) insertTask(target *list, task taskRecord) {
 	s.taskHash += task.computeHash()
 }
 
-func (s *state) finishTask(id, workerID []byte) Code {
-	taskSlot := s.taskSlots[string(id)]
+func (s *state) finishTask(command *Command) Code {
+	taskSlot := s.taskSlots[string(command.Task)]
 	if taskSlot == 0 {
 		return CodeTaskNotFound
 	}
 	task := s.tasks.get(taskSlot)
-	if task.worker != string(workerID) {
+	if task.worker != string(command.Worker) || command.HasAttempt && command.Attempt != task.attempt {
 		return CodeTaskNotAssigned
 	}
 	if task.state == TaskAssigned {
@@ -184,7 +192,7 @@ func (s *state) finishTask(id, workerID []byte) Code {
 		s.updateAvailability(workerSlot)
 		s.specBytes -= int64(len(task.spec))
 		task.spec = nil
-		s.setTaskState(task, TaskFinished, task.worker, s.clock)
+		s.setTaskState(task, TaskFinished, task.worker, task.attempt, s.clock)
 	}
 	return CodeOK
 }
@@ -220,7 +228,7 @@ func (s *state) expireWorker(id []byte, renewalIndex uint64) {
 	}
 	worker := s.workers.get(workerSlot)
 	for taskSlot, task := range s.tasks.iterate(worker.tasks) {
-		s.setTaskState(task, TaskPending, "", 0)
+		s.setTaskState(task, TaskPending, "", 0, 0)
 		s.tasks.move(&worker.tasks, &s.pendingTasks, taskSlot)
 	}
 	s.removeAvailability(worker)
@@ -229,7 +237,7 @@ func (s *state) expireWorker(id []byte, renewalIndex uint64) {
 }
 
 // assignTask has no effect unless the task is still pending and the worker still has free capacity.
-func (s *state) assignTask(id, workerID []byte) {
+func (s *state) assignTask(id, workerID []byte, index uint64) {
 	taskSlot, workerSlot := s.taskSlots[string(id)], s.workerSlots[string(workerID)]
 	if taskSlot == 0 || workerSlot == 0 {
 		return
@@ -238,7 +246,11 @@ func (s *state) assignTask(id, workerID []byte) {
 	if task.state != TaskPending || worker.getFreeCapacity() <= 0 {
 		return
 	}
-	s.setTaskState(task, TaskAssigned, worker.id, 0)
+	var attempt uint64
+	if s.hasPreconditions {
+		attempt = index
+	}
+	s.setTaskState(task, TaskAssigned, worker.id, attempt, 0)
 	s.tasks.move(&s.pendingTasks, &worker.tasks, taskSlot)
 	s.updateAvailability(workerSlot)
 }

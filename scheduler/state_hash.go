@@ -4,13 +4,16 @@ import "hash/fnv"
 
 // The hash of the state is the sum of its records' hashes. Commands keep the tasks' part up to date. The workers are
 // scanned instead, which costs less than their copy for a snapshot, and adds nothing to a renewal. Replicas of
-// different releases compare the hash, so its definition must not change.
+// different releases compare the hash, so it must not change for a state that an earlier release can have.
 
 // HashState implements termraft.StateHasher. It covers every field of a snapshot, but not the order of the records.
 func (m *StateMachine) HashState() uint64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	hash := m.state.taskHash + combineFields(0, m.state.clock, 0, 0)
+	if m.state.hasPreconditions {
+		hash++
+	}
 	for i := range m.state.workers.nodes {
 		if worker := &m.state.workers.nodes[i].value; worker.id != "" { // otherwise the slot is free
 			hash += worker.computeHash()
@@ -37,14 +40,15 @@ func (w *workerRecord) computeHash() uint64 {
 
 func (t *taskRecord) computeHash() uint64 {
 	content := uint64(hashID(t.worker))<<32 | uint64(t.specChecksum)
-	return combineFields(hashID(t.id), content, t.finishClock, uint64(t.state))
+	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state))
 }
 
 // setTaskState changes the replicated fields of task.
-func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker string, finishClock uint64) {
+func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker string, attempt, finishClock uint64) {
 	s.taskHash -= task.computeHash()
 	task.state = taskState
 	task.worker = worker
+	task.attempt = attempt
 	task.finishClock = finishClock
 	s.taskHash += task.computeHash()
 }

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -40,6 +41,8 @@ type Worker struct {
 	Capacity     uint16 `json:"capacity"`
 	// Tasks lists the IDs of the tasks assigned to the worker, oldest assignment first.
 	Tasks []string `json:"tasks"`
+	// Attempts holds the [Task].Attempt of each of Tasks.
+	Attempts []uint64 `json:"attempts"`
 }
 
 // Task describes a task that has not been collected.
@@ -48,6 +51,9 @@ type Task struct {
 	State TaskState
 	// Worker is the assignee, or the worker that finished the task. It is empty for a pending task.
 	Worker string
+	// Attempt identifies the assignment to Worker. It is the log index of that assignment, so a later task with the same
+	// ID does not repeat it. It is 0 for a pending task, and for an assignment from before the upgrade was finalized.
+	Attempt uint64
 	// Spec is empty for a finished task. It must not be modified.
 	Spec []byte
 }
@@ -70,15 +76,19 @@ type StateMachine struct {
 	// tickAppliedAt is when this replica learned the current value of the lease clock. It is not replicated and does
 	// not influence Apply. Followers maintain it too, so a new leader continues the interval instead of restarting it.
 	tickAppliedAt time.Time
+	// encodedClock lets each reply carry the lease clock without a lock or an allocation.
+	encodedClock atomic.Pointer[[]byte]
 
 	leaseJobSignal, reconcilerSignal signal
 }
 
 // NewStateMachine returns a state machine without workers or tasks.
 func NewStateMachine() *StateMachine {
-	return &StateMachine{
+	m := &StateMachine{
 		state: newState(), tickAppliedAt: time.Now(), leaseJobSignal: newSignal(), reconcilerSignal: newSignal(),
 	}
+	m.publishLeaseClock()
+	return m
 }
 
 // Apply executes the command in entry and returns its Code. A lease renewal does not allocate.
@@ -112,6 +122,9 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 	if m.state.clock != previousClock {
 		m.tickAppliedAt = time.Now()
 	}
+	if m.state.clock != previousClock || command.Kind == EnablePreconditions {
+		m.publishLeaseClock()
+	}
 	if !neededClock && m.state.needsClock() {
 		m.leaseJobSignal.notify()
 	}
@@ -130,11 +143,14 @@ func (m *StateMachine) GetWorker(id string) (Worker, bool) {
 		return Worker{}, false
 	}
 	record := m.state.workers.get(workerSlot)
-	tasks := make([]string, 0, record.tasks.length)
-	for _, task := range m.state.tasks.iterate(record.tasks) {
-		tasks = append(tasks, task.id)
+	worker := Worker{
+		ID: record.id, RenewalIndex: record.renewalIndex, Capacity: record.capacity,
+		Tasks: make([]string, 0, record.tasks.length), Attempts: make([]uint64, 0, record.tasks.length),
 	}
-	return Worker{ID: record.id, RenewalIndex: record.renewalIndex, Capacity: record.capacity, Tasks: tasks}, true
+	for _, task := range m.state.tasks.iterate(record.tasks) {
+		worker.Tasks, worker.Attempts = append(worker.Tasks, task.id), append(worker.Attempts, task.attempt)
+	}
+	return worker, true
 }
 
 // GetTask returns the task with the given ID, if it was submitted and has not been collected.
@@ -146,7 +162,7 @@ func (m *StateMachine) GetTask(id string) (Task, bool) {
 		return Task{}, false
 	}
 	record := m.state.tasks.get(taskSlot)
-	return Task{ID: record.id, State: record.state, Worker: record.worker, Spec: record.spec}, true
+	return Task{ID: record.id, State: record.state, Worker: record.worker, Attempt: record.attempt, Spec: record.spec}, true
 }
 
 // GetSummary returns the group's counts.

@@ -278,7 +278,7 @@ func TestRestoreRefusesTruncatedOrNewerSnapshot(t *testing.T) {
 			t.Fatalf("restoring %d of %d bytes gave %v and %+v", size, len(snapshot), err, target.GetSummary())
 		}
 	}
-	snapshot[slices.Index(snapshot, snapshotVersion)]++
+	snapshot[slices.Index(snapshot, attemptSnapshotVersion)]++
 	if err := target.Restore(bytes.NewReader(snapshot)); err == nil || !strings.Contains(err.Error(), "version is 2") {
 		t.Fatalf("error is %v, expected it to name the version", err)
 	}
@@ -296,7 +296,7 @@ func FuzzDecoders(f *testing.F) {
 			t.Fatalf("Apply and DecodeCommand (%v) disagree on %q", err, data)
 		}
 		for _, operation := range []Operation{OperationGetWorker, OperationGetTask} {
-			reply := decodeReply(&remote.Reply{Value: remote.Value{Data: data}}, &Request{Operation: operation})
+			reply := decodeReply(&remote.Reply{Value: remote.Value{Data: data}}, &Request{Operation: operation}, []byte{extendedQueryFlag})
 			if (reply.Err == nil) == (reply.Code == CodeNone) {
 				t.Fatalf("reply %+v has both or neither of Err and Code", reply)
 			}

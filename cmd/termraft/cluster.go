@@ -157,8 +157,8 @@ func printClusterUsage(output io.Writer, flags *clusterFlags, hosts []*clusterHo
 	_, _ = fmt.Fprintf(output, `
 Register a worker (its lease lasts %v), submit a task and see where it runs:
 
-  curl -X PUT %[2]s/workers/worker-1
-  curl -X PUT %[2]s/tasks/task-1 -d 'any spec'
+  curl -X PUT "%[2]s/workers/worker-1?lease_clock=$(curl -s %[2]s | sed 's/.*://; s/}//')"
+  curl -X PUT "%[2]s/tasks/task-1?lease_clock=$(curl -s %[2]s | sed 's/.*://; s/}//')" -d 'any spec'
   curl %[2]s/tasks/task-1
 
 Press Ctrl-C to stop.

@@ -76,9 +76,9 @@ func TestClusterMovesTaskAndKeepsStateAfterKill(t *testing.T) {
 	t.Parallel()
 	dataFlag := "--data-dir=" + t.TempDir()
 	cluster := startCluster(t, dataFlag, "--lease-duration=3s")
-	cluster.callHost(0, "PUT", "workers/first", "", 200)
-	cluster.callHost(1, "PUT", "workers/second", "", 200)
-	cluster.callHost(2, "PUT", "tasks/task", "the spec", 200)
+	cluster.callHost(0, "PUT", "workers/first?lease_clock=0", "", 200)
+	cluster.callHost(1, "PUT", "workers/second?lease_clock=0", "", 200)
+	cluster.callHost(2, "PUT", "tasks/task?lease_clock=0", "the spec", 200)
 	for _, worker := range []string{"first", "second"} {
 		waitUntil(t, "the task is assigned to "+worker, func() bool {
 			cluster.callHost(3, "POST", "workers/second/renew", "", 200)
@@ -114,7 +114,7 @@ func TestClusterRestartsKilledHostAndLeavesNoOrphan(t *testing.T) {
 	cluster := startCluster(t, "--data-dir="+t.TempDir(), "--groups=3", "--restart-delay=500ms")
 	require.NoError(t, syscall.Kill(cluster.processIDs[1], syscall.SIGKILL))
 	cluster.waitForOutput(fmt.Sprintf("host 2 (pid %d) exited (signal: killed); 4 of 5", cluster.processIDs[1]))
-	cluster.callHost(0, "PUT", "tasks/task", "the spec", 200)
+	cluster.callHost(0, "PUT", "tasks/task?lease_clock=0", "the spec", 200)
 	cluster.waitForOutput("host 2 is ready again")
 	cluster.callHost(1, "GET", "tasks/task", "", 200)
 	require.NoError(t, cluster.Command.Process.Kill())

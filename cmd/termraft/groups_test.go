@@ -10,7 +10,7 @@ import (
 // waitForTask repeats a request for a task until host id answers with 200.
 func (c *runbookCluster) waitForTask(id int, method string, group int, task string) {
 	c.t.Helper()
-	path := fmt.Sprintf("/v1/groups/%d/tasks/%s", group, task)
+	path := fmt.Sprintf("/v1/groups/%d/tasks/%s?lease_clock=0", group, task)
 	waitUntil(c.t, fmt.Sprintf("host %d answers %s %s", id, method, path), func() bool {
 		return callAnyHost(c.t.Context(), c.ports[id-1:id], method, path)
 	})
@@ -45,7 +45,7 @@ func TestGroupsAreCreatedDestroyedAndCreatedEmpty(t *testing.T) {
 		c.runCommand(1, "does not exist", fmt.Sprint("groups locate ", group))
 		c.runCommand(0, "is created", fmt.Sprint("groups create --voters 1,2,3 ", group))
 		c.waitForTask(3, http.MethodPut, group, "after")
-		url := fmt.Sprintf("http://%s/v1/groups/%d/tasks/before", c.ports[2], group)
+		url := fmt.Sprintf("http://%s/v1/groups/%d/tasks/before?lease_clock=0", c.ports[2], group)
 		expectResponse(t, http.DefaultClient, http.MethodGet, url, "", http.StatusNotFound)
 	}
 }
@@ -70,7 +70,7 @@ func TestHostsWithLongerPeerListForkNoGroup(t *testing.T) {
 	c.runCommand(1, "already initialized", "init", 7)
 	c.runCommand(0, expectedList, "groups list", 7)
 	for group := 1; group <= runbookGroupCount; group++ {
-		if callAnyHost(t.Context(), c.ports[3:7], http.MethodPut, fmt.Sprintf("/v1/groups/%d/tasks/fork", group)) {
+		if callAnyHost(t.Context(), c.ports[3:7], http.MethodPut, fmt.Sprintf("/v1/groups/%d/tasks/fork?lease_clock=0", group)) {
 			t.Errorf("a host that is no member of group %d has acknowledged a task", group)
 		}
 		c.waitForTask(2, http.MethodGet, group, "before")

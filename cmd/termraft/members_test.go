@@ -86,7 +86,7 @@ func callAnyHost(ctx context.Context, addresses []string, method, path string) b
 
 func (c *runbookCluster) submitTasks(ctx context.Context, addresses []string) {
 	for task := 0; ctx.Err() == nil; task++ {
-		path := fmt.Sprintf("/v1/groups/%d/tasks/task-%d", 1+task%runbookGroupCount, task)
+		path := fmt.Sprintf("/v1/groups/%d/tasks/task-%d?lease_clock=0", 1+task%runbookGroupCount, task)
 		if callAnyHost(ctx, addresses, http.MethodPut, path) {
 			c.mutex.Lock()
 			c.acknowledged = append(c.acknowledged, path)

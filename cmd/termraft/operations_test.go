@@ -266,7 +266,7 @@ func (l *taskLoad) submitTasks(ctx context.Context) {
 func (l *taskLoad) callAnyHost(ctx context.Context, client *http.Client, method string, task int64) (err error) {
 	for offset := range l.addresses {
 		address := l.addresses[(int(task/manualGroupCount)+offset)%len(l.addresses)]
-		url := fmt.Sprintf("https://%s/v1/groups/%d/tasks/task-%d", address, 1+task%manualGroupCount, task)
+		url := fmt.Sprintf("https://%s/v1/groups/%d/tasks/task-%d?lease_clock=0", address, 1+task%manualGroupCount, task)
 		request, _ := http.NewRequestWithContext(ctx, method, url, nil)
 		var response *http.Response
 		if response, err = client.Do(request); err != nil {

@@ -99,10 +99,10 @@ func (c *servedCluster) killHosts(ids ...int) {
 func (c *servedCluster) callGroups(id int, method, task string) {
 	c.t.Helper()
 	for _, group := range []int{1, 2, 3, 300} {
-		url := fmt.Sprintf("%s/v1/groups/%d/tasks/%s", c.urls[id], group, task)
+		url := fmt.Sprintf("%s/v1/groups/%d/tasks/%s?lease_clock=0", c.urls[id], group, task)
 		if method == http.MethodPut {
 			expectResponse(c.t, http.DefaultClient, method, url, task, http.StatusOK)
-		} else if spec := expectResponse(c.t, http.DefaultClient, method, url+"/spec", "", http.StatusOK); spec != task {
+		} else if spec := expectResponse(c.t, http.DefaultClient, method, strings.Replace(url, "?", "/spec?", 1), "", http.StatusOK); spec != task {
 			c.t.Fatalf("%s has the spec %q, expected %q", url, spec, task)
 		}
 	}

@@ -55,6 +55,6 @@ func TestGroupIsPrintedAndRestoredInARunningCluster(t *testing.T) {
 	c.runCommand(0, "on hosts 1,2,3", "restore-group --trust-clock 1 "+path, 2)
 	c.runCommand(1, "exists already", "restore-group --trust-clock 1 "+path, 2)
 	c.waitForTask(3, http.MethodGet, 1, "before")
-	url := fmt.Sprintf("http://%s/v1/groups/1/tasks/after", c.ports[2])
+	url := fmt.Sprintf("http://%s/v1/groups/1/tasks/after?lease_clock=0", c.ports[2])
 	expectResponse(t, http.DefaultClient, http.MethodGet, url, "", http.StatusNotFound)
 }

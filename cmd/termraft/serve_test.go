@@ -53,7 +53,7 @@ func startSingleHost(
 func TestServeRefusesRebindingAndStopsOnSIGTERM(t *testing.T) {
 	t.Parallel()
 	process, httpAddress, _ := startSingleHost(t)
-	url := "http://" + httpAddress + "/v1/groups/2/workers/w"
+	url := "http://" + httpAddress + "/v1/groups/2/workers/w?lease_clock=0"
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, url, nil)
 	require.NoError(t, err)
 	request.Host = "site.example"
@@ -136,7 +136,7 @@ func TestServeJoinsGroupWhenAdded(t *testing.T) {
 		members := shard.Group.Status().Members
 		return len(members) == 2 && members[0].Voter && members[1].Voter
 	})
-	url := "http://" + addresses[2] + "/v1/groups/1/tasks/task"
+	url := "http://" + addresses[2] + "/v1/groups/1/tasks/task?lease_clock=0"
 	expectResponse(t, http.DefaultClient, "GET", url, "", 200)
 	require.NoError(t, process.Command.Process.Signal(syscall.SIGTERM))
 	process.waitForExit(0)

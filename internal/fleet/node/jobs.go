@@ -18,7 +18,8 @@ func (h *host) configureGroup(config *termraft.GroupConfig) {
 		config.VoterCount = h.Scenario.Replicas
 	}
 	replica := h.recorder.NewReplica(uint64(config.ID))
-	config.StateMachine = workload.WrapStateMachine(config.StateMachine, replica)
+	state, _ := config.StateMachine.(*scheduler.StateMachine)
+	config.StateMachine = workload.WrapStateMachine(state, replica, func(message string) { h.sendViolation("scheduler", message) })
 	if faults := h.Scenario.SelectFaults(h.Host, scenario.SlowApply); len(faults) > 0 {
 		config.StateMachine = &slowMachine{config.StateMachine, h, workload.GetGroupIndex(config.ID), faults}
 	}

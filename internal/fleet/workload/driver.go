@@ -151,7 +151,7 @@ func (d *Driver) convertToTaskCommand(op *operation) bool {
 		d.startOperation(poll)
 	}
 	if op.task = group.takeTask(&group.assigned); op.task != nil {
-		op.kind, op.task.finishedBy = finishTask, op.task.assignee
+		op.kind, op.task.finished = finishTask, op.task.observed
 	} else if group.openTask() {
 		op.kind, op.task = submitTask, &task{name: formatTaskName(op.id)}
 	}

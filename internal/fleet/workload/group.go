@@ -36,8 +36,13 @@ const neverStops = time.Duration(math.MaxInt64)
 
 type task struct {
 	name string
-	// assignee is the worker that the latest read showed; finishedBy is the one that the latest finish command named.
-	assignee, finishedBy string
+	// observed is the assignment that the latest read showed; finished is the one that the latest finish command named.
+	observed, finished taskAssignment
+}
+
+type taskAssignment struct {
+	worker  string
+	attempt uint64
 }
 
 // groupState is a driver's view of one group.

@@ -67,7 +67,10 @@ func (d *Driver) appendCommand(buffer []byte, op *operation) []byte {
 		spec := d.appendPayload(nil, op.id, op.size-len(op.task.name)-2)
 		return scheduler.AppendSubmitTask(buffer, op.task.name, spec)
 	case finishTask:
-		return scheduler.AppendFinishTask(buffer, op.task.name, op.task.finishedBy)
+		if op.task.finished.attempt == 0 {
+			return scheduler.AppendFinishTask(buffer, op.task.name, op.task.finished.worker)
+		}
+		return scheduler.AppendFinishAttempt(buffer, op.task.name, op.task.finished.worker, op.task.finished.attempt)
 	case submitBallast:
 		name := ballastTaskPrefix + strconv.FormatUint(op.id, 10)
 		return scheduler.AppendSubmitTask(buffer, name, d.appendPayload(nil, op.id, op.size))
@@ -121,6 +124,9 @@ func (op *operation) recordAttempt(
 		attempt.Outcome, attempt.CallDuration = history.Outcome(reply.Outcome), callDuration
 		attempt.Index, attempt.Term = reply.Index, reply.Term
 		attempt.Unapplied = reply.Outcome == termraft.Committed && reply.Err != nil
+		if reply.Code == scheduler.CodeStaleLeaseClock { // the replicas do not record that entry as the request's
+			attempt.Outcome, attempt.Index, attempt.Term = history.Outcome(termraft.NotLeader), 0, 0
+		}
 		if op.kind == readWorker {
 			attempt.Value = reply.Worker.RenewalIndex
 			if reply.Code == scheduler.CodeWorkerNotFound {
@@ -147,8 +153,8 @@ func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
 		d.counters.finishedTasks.Add(1)
 		group.closeTask()
 	case op.kind == pollTask && isOK && reply.Task.State == scheduler.TaskAssigned &&
-		reply.Task.Worker != op.task.finishedBy:
-		op.task.assignee = reply.Task.Worker
+		taskAssignment{reply.Task.Worker, reply.Task.Attempt} != op.task.finished:
+		op.task.observed = taskAssignment{reply.Task.Worker, reply.Task.Attempt}
 		group.queueTask(&group.assigned, op.task)
 	case op.kind == pollTask && reply.Err == nil && (!isOK || reply.Task.State != scheduler.TaskPending):
 		// The task was never submitted, is finished, or could be finished only by repeating a request id.

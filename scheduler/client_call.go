@@ -1,0 +1,90 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/remote"
+)
+
+// clientCall is one Request. It takes a further remote.Request after a refusal of its lease clock, or of its query by a
+// host of an earlier release.
+type clientCall struct {
+	client       *Client
+	request      Request
+	encoded      remote.Request
+	needsClock   bool
+	attemptCount int
+}
+
+func (c *clientCall) encodeRequest() (err error) {
+	c.encoded, err = encodeRequest(&c.request)
+	c.encoded.StartedAt = time.Now()
+	c.needsClock = c.encoded.Operation == remote.OperationPropose && CommandKind(c.encoded.Data[0]).acceptsLeaseClock()
+	return err
+}
+
+func (c *clientCall) sendAsync(done func(Response)) {
+	onResponse := func(encoded remote.Response) {
+		if response, isFinal := c.handleResponse(&encoded); isFinal {
+			done(response)
+		} else {
+			c.sendAsync(done)
+		}
+	}
+	if !c.needsClock {
+		c.client.remote.Send(c.encoded, onResponse)
+		return
+	}
+	c.client.clocks.requestClock(c.request.Group, clockWaiter{c.encoded.StartedAt, func(clock leaseClock, err error) {
+		if err != nil {
+			done(c.newRefusal(err))
+			return
+		}
+		c.encoded.Data = clock.addToCommand(c.request.Command)
+		c.client.remote.Send(c.encoded, onResponse)
+	}})
+}
+
+func (c *clientCall) sendAndWait(ctx context.Context) Response {
+	for {
+		if c.needsClock {
+			clock, err := c.client.clocks.waitForClock(ctx, c.request.Group, c.encoded.StartedAt)
+			if err != nil {
+				return c.newRefusal(err)
+			}
+			c.encoded.Data = clock.addToCommand(c.request.Command)
+		}
+		if response, isFinal := c.handleResponse(new(c.client.remote.Do(ctx, c.encoded))); isFinal {
+			return response
+		}
+	}
+}
+
+// handleResponse stores the lease clock of encoded. Unless isFinal is set, the call must be sent again.
+func (c *clientCall) handleResponse(encoded *remote.Response) (_ Response, isFinal bool) {
+	c.attemptCount += encoded.AttemptCount
+	switch {
+	case isRefusedByOldHost(encoded):
+		c.encoded.Data = slices.Clone(c.encoded.Data)
+		c.encoded.Data[0] &^= extendedQueryFlag
+		return Response{}, false
+	case encoded.Err != nil:
+	case c.request.Operation == OperationPropose:
+		c.client.clocks.storeClock(c.request.Group, encoded.Value.Data)
+	case decodeCode(encoded.Value) == CodeOK && isExtendedQuery(c.encoded.Data):
+		c.client.clocks.storeClock(c.request.Group, (&fieldReader{rest: encoded.Value.Data}).readField())
+	}
+	if c.needsClock && isClockRefused(encoded) && time.Since(c.encoded.StartedAt) < c.client.clocks.retryTimeout {
+		return Response{}, false
+	}
+	reply := decodeReply(&encoded.Reply, &c.request, c.encoded.Data)
+	return Response{Reply: reply, Request: c.request, AttemptCount: c.attemptCount}, true
+}
+
+func (c *clientCall) newRefusal(cause error) Response {
+	reply := Reply{Outcome: termraft.NotLeader, Err: unsentError{cause}}
+	return Response{Reply: reply, Request: c.request, AttemptCount: c.attemptCount}
+}

@@ -1,0 +1,63 @@
+package scheduler
+
+import "fmt"
+
+// A client command can have two preconditions: the lease clock that its sender last read, and the attempt of a finish.
+// Until EnablePreconditions a group treats such a command as malformed, as a release without them does.
+
+// maxLeaseClockBytes is the largest size of the prefix that appendLeaseClock writes.
+const maxLeaseClockBytes = 1 + 10
+
+// acceptsLeaseClock reports whether a late duplicate of this kind of command could revive a worker or a task.
+func (k CommandKind) acceptsLeaseClock() bool {
+	return k == RegisterWorker || k == SubmitTask || k == FinishTask
+}
+
+// appendLeaseClock appends the prefix that makes the following command conditional on clock.
+func appendLeaseClock(buffer []byte, clock uint64) []byte {
+	return appendNumbers(append(buffer, byte(leaseClockPrefix)), clock)
+}
+
+// TrimLeaseClock returns the data of an entry without the lease clock that a [Client] or the HTTP API has added.
+func TrimLeaseClock(data []byte) []byte {
+	reader := fieldReader{rest: data}
+	if readBounded[CommandKind](&reader) != leaseClockPrefix {
+		return data
+	}
+	reader.readNumber()
+	return reader.rest
+}
+
+// checkLeaseClock refuses a clock that is more than ticksPerLease old. A worker expires, and a task is collected, only
+// after more ticks than that. A clock from the future is refused too, because it would stay valid for longer.
+func (s *state) checkLeaseClock(command *Command) Code {
+	switch {
+	case !s.hasPreconditions && (command.hasLeaseClock || command.HasAttempt):
+		return CodeMalformed
+	case command.hasLeaseClock && (command.clock > s.clock || s.haveLeasesElapsed(command.clock, 1)):
+		return CodeStaleLeaseClock
+	}
+	return CodeOK
+}
+
+// publishLeaseClock updates encodedClock. The caller holds m.mutex.
+func (m *StateMachine) publishLeaseClock() {
+	var encoded []byte
+	if m.state.hasPreconditions {
+		encoded = appendNumbers(nil, m.state.clock)
+	}
+	m.encodedClock.Store(&encoded)
+}
+
+// getEncodedClock returns the lease clock as a varint, or nothing before EnablePreconditions.
+func (m *StateMachine) getEncodedClock() []byte { return *m.encodedClock.Load() }
+
+func (m *StateMachine) hasPreconditions() bool { return m.getEncodedClock() != nil }
+
+// requireLeaseClock refuses a valid command that is sent without a session, unless a late duplicate of it is harmless.
+func requireLeaseClock(data []byte) error {
+	if kind := readBounded[CommandKind](&fieldReader{rest: data}); kind.acceptsLeaseClock() {
+		return fmt.Errorf("%w: command kind %d needs a session or a lease clock: upgrade the client", ErrInvalidRequest, kind)
+	}
+	return nil
+}
