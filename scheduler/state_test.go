@@ -278,8 +278,8 @@ func TestRestoreRefusesTruncatedOrNewerSnapshot(t *testing.T) {
 			t.Fatalf("restoring %d of %d bytes gave %v and %+v", size, len(snapshot), err, target.GetSummary())
 		}
 	}
-	snapshot[slices.Index(snapshot, attemptSnapshotVersion)]++
-	if err := target.Restore(bytes.NewReader(snapshot)); err == nil || !strings.Contains(err.Error(), "version is 2") {
+	snapshot[slices.Index(snapshot, initialSnapshotVersion)] = attemptSnapshotVersion + 1
+	if err := target.Restore(bytes.NewReader(snapshot)); err == nil || !strings.Contains(err.Error(), "version is 3") {
 		t.Fatalf("error is %v, expected it to name the version", err)
 	}
 }

@@ -36,7 +36,7 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := trust.MakeClientURI(config.ClusterID, "fleet")
+	identity := trust.Identity{Kind: "worker", ClusterID: config.ClusterID, Name: "fleet"}.MakeURI()
 	if config.Host != history.NoHost {
 		identity = trust.MakeHostURI(config.ClusterID, uint64(workload.GetHostID(config.Host)))
 	}
