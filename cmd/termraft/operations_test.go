@@ -69,7 +69,7 @@ var manualScenarios = map[string][]string{
 	"one group": {
 		beginLoss, "Backup", "Restore one group", endLoss,
 		"$ termraft groups create 31 --voters 1; termraft status --wait ready; group=31 index=2", "A panic in Apply",
-		"$ index=3", "Drop the entry", "A diverged replica",
+		"$ index=4", "Drop the entry", "A diverged replica",
 	},
 	"backup": {
 		beginLoss, "Backup", "$ for m in alpha beta gamma; do ssh $m systemctl kill termraft; done", endLoss, "Restore",
