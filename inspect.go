@@ -30,12 +30,19 @@ type DataDirReport struct {
 	CatalogLineage uint64 `json:"catalog_lineage,string,omitempty"`
 	// ExcludingVoters lists the voters of that catalog if a peer has refused this directory as lost or decommissioned.
 	ExcludingVoters []HostID `json:"excluding_voters,omitempty"`
+	// Admission says when this directory joined the cluster, and which directories of other hosts it refuses. Its content
+	// is private to this module.
+	Admission []byte `json:"admission,omitempty"`
+	// UpgradeFinalized says that the directory has stored the result of [Host.FinalizeUpgrade].
+	UpgradeFinalized bool `json:"upgrade_finalized,omitempty"`
 	// Findings is the evidence for a Condition other than intact.
 	Findings []string `json:"findings,omitempty"`
 	// LogBytes is the size of the write-ahead log's files, and Sequence counts the batches written to it.
 	LogBytes         int64    `json:"log_bytes"`
 	Sequence         uint64   `json:"sequence"`
 	QuarantinedFiles []string `json:"quarantined_files,omitempty"`
+	// QuarantinedPositions holds the newest entry of each group in the damaged or quarantined log files.
+	QuarantinedPositions map[GroupID]Position `json:"quarantined_positions,omitempty"`
 	// PeerGenerations holds the last generation seen of each peer. A host raises its generation when it has lost data.
 	PeerGenerations map[HostID]uint64 `json:"peer_generations"`
 	// KnownHosts lists the hosts for which a recovery may wait, besides the members of its groups and its Peers.
@@ -61,6 +68,12 @@ type ReplicaReport struct {
 	Removed bool `json:"removed,omitempty"`
 	// Tombstone says that the host has deleted or lost the group's data at some time.
 	Tombstone bool `json:"tombstone,omitempty"`
+	// Retained says that a recovery has taken the replica's vote, and that the host keeps the log until the recovered group
+	// serves. LossAccepted adds that the log is deleted then even if that group lacks some of its entries.
+	Retained     bool `json:"retained,omitempty"`
+	LossAccepted bool `json:"loss_accepted,omitempty"`
+	// RecoveredAfter is the last entry that the latest recovery has kept, if it has recorded that.
+	RecoveredAfter Position `json:"recovered_after,omitzero"`
 
 	// CommitIndex is a lower bound: it is stored only together with later entries.
 	CommitIndex uint64   `json:"commit_index"`

@@ -15,6 +15,7 @@ var (
 	}
 	recoveryActions = map[offline.Action]RecoveryAction{
 		offline.Keep: RecoveryKeep, offline.Promote: RecoveryPromote, offline.Discard: RecoveryDiscard,
+		offline.Refuse: RecoveryRefuse,
 	}
 )
 
@@ -27,6 +28,10 @@ func describeDataDir(source *offline.Inspection) DataDirReport {
 		ExcludingVoters: convertIDs[HostID](source.ExcludingVoters),
 		Incarnation:     source.Incarnation, Sequence: log.Host.Sequence, QuarantinedFiles: log.QuarantinedFiles,
 		PeerGenerations: make(map[HostID]uint64), Replicas: make([]ReplicaReport, len(source.Replicas)),
+		UpgradeFinalized: source.IsFinalized, Admission: source.Admission, QuarantinedPositions: make(map[GroupID]Position),
+	}
+	for id, position := range source.QuarantinedPositions {
+		report.QuarantinedPositions[GroupID(id)] = Position(position)
 	}
 	for _, host := range source.KnownHosts {
 		report.KnownHosts = append(report.KnownHosts, HostID(host))
@@ -48,6 +53,8 @@ func describeReplica(source *offline.Replica) ReplicaReport {
 		Last: Position(source.Last), SnapshotIndex: source.Snapshot.Position.Index,
 		SnapshotBytes: source.Snapshot.Size, SnapshotError: source.SnapshotError, DatabaseLost: source.DatabaseLost,
 		Voters: describeVoters(source.Voters), OutgoingVoters: describeVoters(source.Outgoing),
+		Retained: state.Retention != wire.RetainNone, LossAccepted: state.Retention == wire.RetainUntilServed,
+		RecoveredAfter: Position(source.RecoveredAfter),
 	}
 	for _, start := range source.TermStarts {
 		report.TermStarts = append(report.TermStarts, Position(start))
@@ -83,7 +90,10 @@ func describePlan(source *offline.Plan) RecoveryPlan {
 		plan.Groups[i] = GroupRecovery{
 			Action: recoveryActions[decision.Action], Replica: describeReplica(&source.Directory.Replicas[i]),
 			Source: HostID(decision.Source), SourceLast: Position(decision.SourceLast),
-			SourceCommitIndex: decision.SourceCommitIndex,
+			SourceCommitIndex: decision.SourceCommitIndex, RetainsLog: decision.RetainsLog,
+		}
+		if decision.Refusal != nil {
+			plan.Groups[i].Refusal = decision.Refusal.Error()
 		}
 	}
 	return plan
@@ -93,6 +103,7 @@ func convertRecoveryOptions(source *RecoveryOptions) offline.RecoveryOptions {
 	options := offline.RecoveryOptions{
 		Log: host.NewLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
 		LostHosts: convertIDs[wire.HostID](source.LostHosts), TrustClock: source.TrustClock,
+		AcceptLoss: convertIDs[wire.GroupID](source.AcceptLoss), FinalizeUpgrade: source.FinalizeUpgrade,
 	}
 	for i := range source.Reports {
 		options.Reports = append(options.Reports, convertDataDirReport(&source.Reports[i]))
@@ -105,6 +116,10 @@ func convertDataDirReport(source *DataDirReport) offline.Report {
 		ClusterID: source.ClusterID, HostID: wire.HostID(source.HostID), IsIntact: source.Condition == ConditionIntact,
 		Incarnation: source.Incarnation, CatalogLineage: source.CatalogLineage, PeerGenerations: make(map[wire.HostID]uint64),
 		RecoveryVersion: source.RecoveryVersion, ExcludingVoters: convertIDs[wire.HostID](source.ExcludingVoters),
+		IsFinalized: source.UpgradeFinalized, Admission: source.Admission, QuarantinedPositions: make(map[wire.GroupID]wire.Position),
+	}
+	for id, position := range source.QuarantinedPositions {
+		report.QuarantinedPositions[wire.GroupID(id)] = wire.Position(position)
 	}
 	for peer, generation := range source.PeerGenerations {
 		report.PeerGenerations[wire.HostID(peer)] = generation
@@ -120,11 +135,16 @@ func convertReplicaReport(source *ReplicaReport) offline.Replica {
 	replica := offline.Replica{
 		Membership: wire.Membership{
 			Lineage: source.Lineage, Voters: convertVoters(source.Voters),
-			Outgoing: convertVoters(source.OutgoingVoters),
+			Outgoing: convertVoters(source.OutgoingVoters), RecoveredAfter: wire.Position(source.RecoveredAfter),
 		},
 		State: wire.HardState{Replica: wire.ReplicaID(source.ReplicaID), Term: source.Term, Removed: source.Removed},
 		Group: wire.GroupID(source.Group), CommitIndex: source.CommitIndex, Last: wire.Position(source.Last),
 		SnapshotError: source.SnapshotError, DatabaseLost: source.DatabaseLost,
+	}
+	if source.LossAccepted {
+		replica.State.Retention = wire.RetainUntilServed
+	} else if source.Retained {
+		replica.State.Retention = wire.RetainUntilCovered
 	}
 	for _, start := range source.TermStarts {
 		replica.TermStarts = append(replica.TermStarts, wire.Position(start))

@@ -1,12 +1,14 @@
 package termraft
 
 import (
+	"cmp"
+
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// RecoveryOptions configures the recovery of one surviving host. All survivors need the same LostHosts and Reports,
-// and the same release of this module.
+// RecoveryOptions configures the recovery of one surviving host. All survivors need the same LostHosts, Reports and
+// AcceptLoss, and the same release of this module.
 type RecoveryOptions struct {
 	// DataDir is the survivor's directory. Its host must not be running.
 	DataDir string
@@ -19,6 +21,12 @@ type RecoveryOptions struct {
 	// UsedTerm and TrustClock are as in [RestoreOptions]. [RecoverDataDir] needs one of them to change a replica.
 	UsedTerm   uint64
 	TrustClock bool
+	// AcceptLoss lists the groups that may continue without entries that a survivor stores, but cannot serve: its snapshot
+	// or log is damaged, its state has diverged, or its database is lost. Any other such group is refused.
+	AcceptLoss []GroupID
+	// FinalizeUpgrade does to a directory that the recovery changes what [Host.FinalizeUpgrade] does. A survivor that keeps a log
+	// for another's needs that, and fails with [ErrUpgradeNotFinalized] otherwise.
+	FinalizeUpgrade bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }
@@ -34,9 +42,16 @@ const (
 	RecoveryKeep RecoveryAction = "keep"
 	// RecoveryPromote makes the replica the only voter, commits its whole log, and makes the other members learners.
 	RecoveryPromote RecoveryAction = "promote"
-	// RecoveryDiscard deletes the replica's log and snapshot, so that it can rejoin from the promoted replica.
+	// RecoveryDiscard takes the replica's vote. The host keeps the log and the snapshot until the recovered group serves,
+	// then deletes them and rejoins it. Until then the replica applies nothing, and another recovery can promote it.
 	RecoveryDiscard RecoveryAction = "discard"
+	// RecoveryRefuse changes nothing, although the group has no majority. [GroupRecovery].Refusal says why.
+	RecoveryRefuse RecoveryAction = "refuse"
 )
+
+// ErrGroupsRefused says that a [RecoveryPlan] has groups with [RecoveryRefuse]. The plan is valid, and [RecoverDataDir]
+// has recovered its other groups.
+var ErrGroupsRefused = offline.ErrGroupsRefused
 
 // RecoveryPlan says what a recovery does to one data directory.
 type RecoveryPlan struct {
@@ -55,12 +70,16 @@ type GroupRecovery struct {
 	Action RecoveryAction `json:"action"`
 	// Replica is what this host holds before the recovery.
 	Replica ReplicaReport `json:"replica"`
-	// Source is the survivor with the newest log, which ends at SourceLast. Unless Action is RecoveryKeep, any entry
+	// Source is the survivor with the newest log, which ends at SourceLast. If Source is set, any entry
 	// after SourceLast is lost, even if it was committed, and the entries up to it are committed, even those that were
 	// not. The source's entries after its commit index may have been replaced on the lost hosts.
 	Source            HostID   `json:"source,omitempty"`
 	SourceLast        Position `json:"source_last,omitzero"`
 	SourceCommitIndex uint64   `json:"source_commit_index,omitempty"`
+	// RetainsLog is false for a RecoveryDiscard that deletes the log at once, as when the group has served without it.
+	RetainsLog bool `json:"retains_log,omitempty"`
+	// Refusal gives the cause of RecoveryRefuse, and the next command.
+	Refusal string `json:"refusal,omitempty"`
 }
 
 // CountActions returns the number of Groups that have action.
@@ -77,6 +96,9 @@ func (p *RecoveryPlan) CountActions(action RecoveryAction) int {
 // PlanRecovery returns what [RecoverDataDir] would do. It changes nothing.
 func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
+	if err == nil {
+		err = plan.CheckRefusals()
+	}
 	return describePlan(plan), wrapError(err, "recover %q", options.DataDir)
 }
 
@@ -86,6 +108,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // Each promoted replica starts a new lineage, in a term chosen as by [RestoreDataDir]. Its former members become voters
 // by themselves once they run with empty data directories. A lost host that returns with its old directory keeps its
 // data, but never joins the new lineage, and gives up its votes in all its groups at its first contact with a survivor.
+// A directory without the recovered groups, such as a new disk, keeps its votes if it runs when each survivor starts.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
 //
 // A promoted replica serves only once the catalog, or else every host that is not in LostHosts, has confirmed that its
@@ -101,7 +124,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
 	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
 	if err == nil {
-		err = plan.Execute()
+		err = cmp.Or(plan.Execute(), plan.CheckRefusals())
 	}
 	return describePlan(plan), wrapError(err, "recover %q", options.DataDir)
 }

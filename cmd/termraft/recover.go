@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 type recoverFlags struct {
 	offlineFlags
 	lostHosts   []termraft.HostID
+	acceptLoss  []termraft.GroupID
+	finalize    bool
 	reportPaths []string
 	usedTerm    uint64
 	trustClock  bool
@@ -35,8 +38,11 @@ the lost hosts had are lost, even if they were committed. Without --confirm noth
   3. Run recover with the same --lost and --report on each survivor, then start them.
   4. Start the lost hosts with their usual IDs and empty data directories. They rejoin by themselves.
 
-For each group, the survivor with the newest log becomes the only voter, and the other survivors
-discard their copy and rejoin. Groups that still have a majority are not changed.
+For each group, the survivor with the newest log becomes the only voter. The other survivors keep
+their copies until it serves, and then rejoin. Groups that still have a majority are not changed.
+
+A group is refused, and stays unchanged, if a survivor has later entries than any usable replica.
+The other groups are still recovered. --accept-loss gives those entries up.
 
 A recovered group serves once the catalog, or else every host that --lost does not name, has confirmed
 that it has not moved. "termraft status" names the hosts that it waits for. To give up more of them,
@@ -45,7 +51,8 @@ repeat the command with a longer --lost.
 A lost host that returns with its old directory keeps its data, but gives up its votes in all its
 groups when it first reaches a survivor, and does not rejoin the recovered groups.
 
-Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 the directory is in use.`,
+Exit codes: 0 recovered or nothing to do, 1 error or a refused group, 3 changes await --confirm,
+4 the directory is in use.`,
 		Example: `  termraft recover --data-dir host-1 --lost 2,3
   termraft recover --data-dir host-1 --lost 2,3 --trust-clock --confirm
   termraft recover --data-dir host-1 --lost 3,4,5 --report host-1.json --report host-2.json --used-term 17 --confirm`,
@@ -58,6 +65,9 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
 	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
+	flags.Var(newDecimalListValue(&f.acceptLoss), "accept-loss",
+		"`IDs` of the refused groups that may continue without a survivor's later entries; the catalog is 0")
+	flags.BoolVar(&f.finalize, "finalize", false, "finalize the upgrade, which several survivors of one group need")
 	flags.BoolVar(&f.isConfirmed, "confirm", false, "carry out the plan")
 	command.MarkFlagsOneRequired("lost", "report")
 	return command
@@ -66,7 +76,7 @@ Exit codes: 0 recovered or nothing to do, 1 error, 3 changes await --confirm, 4 
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
 		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
-		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)),
+		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)), AcceptLoss: flags.acceptLoss, FinalizeUpgrade: flags.finalize,
 	}
 	for i, path := range flags.reportPaths {
 		if err := readReport(path, &options.Reports[i]); err != nil {
@@ -80,16 +90,16 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	if flags.isConfirmed {
 		run = termraft.RecoverDataDir
 	}
-	plan, err := run(options)
-	if err != nil {
-		return err
+	plan, refusalErr := run(options)
+	if refusalErr != nil && !errors.Is(refusalErr, termraft.ErrGroupsRefused) {
+		return refusalErr
 	}
-	hasChanges := plan.CountActions(termraft.RecoveryKeep) < len(plan.Groups) || plan.AddsLostHosts
+	hasChanges := plan.CountActions(termraft.RecoveryPromote)+plan.CountActions(termraft.RecoveryDiscard) > 0 || plan.AddsLostHosts
 	result := struct {
 		Changed bool `json:"changed"`
 		termraft.RecoveryPlan
 	}{hasChanges && flags.isConfirmed, plan}
-	err = flags.printResult(command, result, func(output *strings.Builder) {
+	err := flags.printResult(command, result, func(output *strings.Builder) {
 		printRecoveryPlan(output, &plan)
 		if result.Changed {
 			fmt.Fprintln(output, "Recovered. Start the survivors, then the lost hosts with empty data directories.")
@@ -98,7 +108,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	if err == nil && hasChanges && !flags.isConfirmed {
 		err = attentionError{errors.New("nothing was changed; add --confirm, with --used-term or --trust-clock, to carry out this plan")}
 	}
-	return err
+	return cmp.Or(refusalErr, err)
 }
 
 func readReport(path string, report *termraft.DataDirReport) error {
@@ -165,7 +175,7 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 			groupCounts[group.Action]++
 		}
 		consequence := "-\t-"
-		if group.Action != termraft.RecoveryKeep {
+		if group.Source != 0 {
 			consequence = fmt.Sprintf("host %d\tentries after %d", group.Source, group.SourceLast.Index)
 			if group.SourceCommitIndex < group.SourceLast.Index {
 				consequence += fmt.Sprintf(" (and commits %d not known to be committed)",
@@ -186,6 +196,11 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 	fmt.Fprintf(output, "\nHost %d (directory %s): promote %d groups, discard %d, keep %d%s.\n",
 		plan.HostID, plan.Condition, groupCounts[termraft.RecoveryPromote],
 		groupCounts[termraft.RecoveryDiscard], groupCounts[termraft.RecoveryKeep], catalogText)
+	for i := range plan.Groups {
+		if group := &plan.Groups[i]; group.Action == termraft.RecoveryRefuse {
+			fmt.Fprintf(output, "Group %d is refused: %s.\n", group.Replica.Group, group.Refusal)
+		}
+	}
 	if plan.AddsLostHosts {
 		fmt.Fprintln(output, "The directory records the lost hosts and the survivors, and changes no replica.")
 	}

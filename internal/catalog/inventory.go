@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -47,6 +48,8 @@ type inventoryAnswer struct {
 	Advanced []wire.GroupID `json:"advanced,omitempty"`
 	// VotesInReplaced says that the host is still a voter in one of the lineages that the asker has replaced.
 	VotesInReplaced bool `json:"votes,omitempty"`
+	// ExemptDirectory is the result of findExemptDirectory.
+	ExemptDirectory wire.DirectoryID `json:"exempt_directory,omitempty"`
 }
 
 // inventory is one run. Its zero value has not started.
@@ -124,7 +127,7 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 	answer := &inventoryAnswer{
 		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(),
-		KnownHosts: newHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(asked.Recovered),
+		KnownHosts: newHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(a.omitGivenUpGroups(asked.Recovered)),
 		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
 	var decommissioned []wire.HostID
@@ -134,7 +137,9 @@ func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 		}
 	}
 	answer.Decommissioned = newHostSet(decommissioned)
-	answer.Copy, _ = a.findCatalogCopy()
+	if a.server.summary.Retention != wire.RetainUntilServed || asked.IsForRebuild {
+		answer.Copy, _ = a.findCatalogCopy()
+	}
 	if s := &a.server; a.isCatalogReplicaWorking() && s.summary.Latest.Lineage == a.stored.Catalog.Lineage {
 		answer.VoterSets = [][]wire.Member{s.summary.Latest.Voters, s.summary.Latest.Outgoing}
 		answer.Position = s.summary.Latest.Position
@@ -174,13 +179,16 @@ func (a *Agent) isCatalogReplicaWorking() bool {
 }
 
 // storeInventoryAnswer keeps the part of answer that an inventory needs, which the answers to other surveys do not replace.
-func (a *Agent) storeInventoryAnswer(c *contact, answer *surveyAnswer) {
-	received := answer.Inventory
+func (a *Agent) storeInventoryAnswer(host wire.HostID, answer *surveyAnswer) {
+	c, received := a.getContact(host), answer.Inventory
 	if received == nil || answer.ID <= c.inventoryID || answer.ID > a.surveys.lastID {
 		return
 	}
 	c.inventory = received
 	c.inventoryID = answer.ID
+	if received.ExemptDirectory != 0 {
+		a.environment.PostEvent(loop.ExemptFromFence{Host: host, Directory: received.ExemptDirectory})
+	}
 	if received.IsEmpty {
 		return
 	}

@@ -153,7 +153,7 @@ func (f *replicaFacts) isWaitingToJoin() bool {
 // Every log of the catalog runs, because a successor of that catalog needs its state.
 func (f *replicaFacts) shouldRun() bool {
 	if latest := f.summary.Latest; latest != nil {
-		return f.summary.ID == wire.CatalogGroup || !f.summary.IsRemoved && latest.HasHost(f.self)
+		return f.summary.ID == wire.CatalogGroup || f.summary.Retention != wire.RetainNone || !f.summary.IsRemoved && latest.HasHost(f.self)
 	}
 	return f.record.hasHost(f.self)
 }

@@ -172,7 +172,7 @@ var tombstoneMembership = &wire.Membership{}
 // findUnreported returns the membership of r if the catalog may not know it, and nil otherwise.
 func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	membership := cmp.Or(r.summary.Committed, r.summary.Latest)
-	isWithheld := a.isRecoveryWithheld(r)
+	isWithheld := a.isRecoveryWithheld(r) || r.summary.Retention != wire.RetainNone
 	if isWithheld {
 		membership = nil
 	}
@@ -235,7 +235,8 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	summary, record := facts.summary, facts.record
 	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed, IsHostLost: a.isDeclaredLost}
 	// A host that is waiting to be added must not be told that it is no member.
-	if record.State == GroupCreated && !facts.isWaitingToJoin() && (summary.Latest == nil || summary.IsLeaderOverdue) {
+	needsHosts := summary.Latest == nil || summary.IsLeaderOverdue || summary.Retention != wire.RetainNone
+	if record.State == GroupCreated && !facts.isWaitingToJoin() && needsHosts {
 		hint.Exists = true
 		hint.Hosts = record.ListHosts()
 	}

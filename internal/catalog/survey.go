@@ -136,7 +136,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	c.heardAt = a.now
 	c.refusal = ""
 	if m.SurveyAnswer != nil {
-		a.storeInventoryAnswer(c, m.SurveyAnswer)
+		a.storeInventoryAnswer(host, m.SurveyAnswer)
 		a.storeRestoreComparison(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
 	}
@@ -206,6 +206,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.Inventory != nil {
 		a.answerInventory(m, request.Inventory)
+		m.SurveyAnswer.Inventory.ExemptDirectory = a.findExemptDirectory(from, request.Inventory.Replaced)
 		if request.Inventory.IsForRebuild {
 			a.announceRebuilds(m.SurveyAnswer.Inventory, from)
 		}

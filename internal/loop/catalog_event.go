@@ -43,6 +43,14 @@ func (event SendCatalogMessage) handle(l *Loop) {
 	raft.Send(e, e.GetLink(event.Peer), event.Lane, &wire.Envelope{}, event.Message)
 }
 
+// ExemptFromFence keeps the held fence of Host, if there is one, from covering Directory.
+type ExemptFromFence struct {
+	Host      wire.HostID
+	Directory wire.DirectoryID
+}
+
+func (event ExemptFromFence) handle(l *Loop) { l.peers.ExemptFromFence(event.Host, event.Directory) }
+
 // StoreRegistry replaces wire.HostState.Registry, and the stamp that the host's frames carry.
 type StoreRegistry struct {
 	// HoldsFences says that a recovery has yet to check that its lost hosts do not run.

@@ -124,6 +124,9 @@ func (r *replica) invalidateState() {
 
 // prepareDispatch returns the last index that the state machine may be given now.
 func (r *replica) prepareDispatch() uint64 {
+	if r.applier.dispatched == 0 && r.raft.IsRetained() && r.id != wire.CatalogGroup {
+		return 0 // the same state machine gets the recovered log
+	}
 	if r.applier.hasDatabase {
 		return r.prepareDatabase()
 	}

@@ -19,7 +19,7 @@ var (
 func (l *Loop) updateFaults(r *replica) {
 	a := &r.applier
 	e := &l.environment
-	if r.raft.GetApplied() >= a.lagIndex || e.Now < e.ResumeAt {
+	if !r.raft.IsRetained() && (r.raft.GetApplied() >= a.lagIndex || e.Now < e.ResumeAt) {
 		a.lagIndex = r.raft.GetCommit()
 		a.lagSince = l.getRunningTime()
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/peer"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -153,8 +152,14 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case envelope.Kind == wire.KindMemberQuery:
 		// A group without a majority sends no heartbeats, so only its member queries reveal it.
 		if r.raft.GetLeader() != 0 && r.raft.GetCommit() > 0 {
-			raft.SendTo(&r.raft, from, envelope.From, wire.LaneControl, wire.MemberQueryResponse{HoldsGroup: true})
-			l.reportForeignGroup(r, from)
+			r.raft.AnswerForeignQuery(from, envelope)
+			if !wire.IsRecoveredLineage(r.raft.GetMembership().Lineage, envelope.Lineage) { // the sender reports that, or yields
+				l.reportForeignGroup(r, from)
+			}
+		}
+	case isForeign && r.raft.MayYieldTo(envelope.Lineage):
+		if !l.peers.IsVerifying() {
+			l.handleRecoveredLineage(r, from)
 		}
 	case envelope.Kind == wire.KindMemberQueryResponse && isForeign && r.raft.GetCommit() > 0:
 		l.reportForeignGroup(r, from)
@@ -165,10 +170,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 		// A creation that never committed has left its first entry here, and the group has since been created again.
 		// A lower term marks the leader of a destroyed predecessor instead, and this log may have acknowledged entries.
 		if wire.DecodeHeartbeat(&l.decoder).Commit > 0 && envelope.Term >= r.raft.GetMembership().Position.Term {
-			r.calls.AbortRequests(request.ErrSkipped)
-			r.raft.Stop()
-			l.deleteLog(r, &request.Request{})
-			r.raft.Start()
+			l.restartEmpty(r)
 		}
 	case isForeign:
 		l.reportForeignGroup(r, from)

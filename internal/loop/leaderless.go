@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 const lostMajorityAdvice = "start each host on the directory that it used last, and mount any missing volumes; " +
@@ -50,6 +51,8 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that starts at the "+
 				"previous address of this one; otherwise its replicas rejoin as new members, or, if a group has no majority "+
 				"without both hosts, wait for `termraft adopt`", partner)
+		} else if r.raft.IsRetained() && (reason != raft.LeaderlessForeignLeader || r.id == wire.CatalogGroup) {
+			groupErr = errLogRetained
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause
 			groupErr, lastErr = nil, groupErr
 		} else if r.raft.GetLastIndex() == 0 {

@@ -75,6 +75,8 @@ type HostSummary struct {
 	DurableRevision uint64
 	// IsProtocol6Finalized is raft.Environment.IsProtocol6Finalized.
 	IsProtocol6Finalized bool
+	// Directory is the id of the data directory.
+	Directory wire.DirectoryID
 	// HasDiskFault says that writes fail or stall.
 	HasDiskFault bool
 	// Condition is nil until the first tick.
@@ -100,6 +102,10 @@ type ReplicaSummary struct {
 	IsDeletionUnreported bool
 	// IsDestroyed is wire.HardState.Destroyed.
 	IsDestroyed bool
+	// IsLatestVoter says that Latest names this replica's id as a voter.
+	IsLatestVoter bool
+	// Retention is wire.HardState.Retention.
+	Retention wire.Retention
 	// CatalogReplica is the id of the catalog's replica, and zero for any other.
 	CatalogReplica wire.ReplicaID
 	// RecoveredAfter is raft.Replica.GetRecoveredPosition.
@@ -115,13 +121,14 @@ func (l *Loop) summarizeReplica(r *replica) {
 	p := &r.raft
 	summary := ReplicaSummary{
 		ID: r.id, Group: r.group, IsRemoved: p.IsRemoved(), IsDeletionUnreported: p.GetHardState().DeletionUnreported,
-		IsDestroyed: p.GetHardState().Destroyed,
+		IsDestroyed: p.GetHardState().Destroyed, Retention: p.GetHardState().Retention,
 	}
 	if p.GetLastIndex() == 0 {
 		summary.EmptyID = p.GetDurableID()
 		summary.IsTombstone = p.GetHardState().Tombstone
 	} else {
 		summary.Latest = p.GetMembership()
+		summary.IsLatestVoter = p.IsVoter()
 		summary.RecoveredAfter = p.GetRecoveredPosition()
 		summary.IsRestoreUncompared = p.IsRestoreUncompared()
 	}
@@ -152,6 +159,7 @@ func (l *Loop) summarizeReplica(r *replica) {
 // summarizeHost outputs the summary of the host if it has changed.
 func (l *Loop) summarizeHost() {
 	summary := HostSummary{
+		Directory:   l.peers.GetDirectoryID(),
 		Incarnation: l.peers.GetIncarnation(), IsVerified: !l.peers.IsVerifying(),
 		IdentityResets: l.stats.IdentityResets.Load(), DurableRevision: l.peers.GetDurableRevision(),
 		HasDiskFault: l.environment.DiskFaulty, Condition: l.condition.latest, HasHadLeader: l.cluster.hasHadLeader,

@@ -37,7 +37,7 @@ var wholeHostDefects = []defect{
 	{"peer's history id is not stored", "catalog/registry_history.go", "if g.Incarnation != 0 {", "if false {"},
 	{"empty host takes no history id", "catalog/registry_history.go", "r.content.History.ID = g.HistoryID", ""},
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
-	{"recovery ignores a later membership", "catalog/inventory.go", ", Advanced: a.listAdvancedGroups(asked.Recovered)", ""},
+	{"recovery ignores a later membership", "catalog/inventory.go", ", Advanced: a.listAdvancedGroups(a.omitGivenUpGroups(asked.Recovered))", ""},
 	{"recovered catalog is announced at once", "catalog/rebuild_bootstrap.go", "(awaitsInventory || ", "(awaitsInventory && false || "},
 	{"recovered catalog replaces a running one", "catalog/recovery.go", "if isOutdated {", "if false {"},
 	{"recovery ignores a running lost host", "catalog/inventory.go", "a.votesInAny(asked.Replaced)", "false"},

@@ -132,8 +132,8 @@ func (r survivingReplica) findRecoveredPosition() wire.Position {
 	return wire.Position{}
 }
 
-// isOutdatedRecovery reports whether r was promoted without the report of one of replicas that has a newer log, and has
-// not served since. Its term then says nothing about its entries.
+// isOutdatedRecovery reports whether r was promoted without the report of one of replicas that has a newer log, or has
+// lost its state beside a retained log, and has not served since. Its term then says nothing about its entries.
 func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOutdated bool, err error) {
 	recovered := r.findRecoveredPosition()
 	if recovered.Index == 0 {
@@ -141,6 +141,9 @@ func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOut
 	}
 	for _, other := range replicas {
 		isConflicting := other.Lineage != r.Lineage && r.isOfSameGroup(other) && !wire.IsLaterLineage(other.Lineage, r.Lineage)
+		if isConflicting && other.State.Retention != wire.RetainNone && other.hasState() && !r.hasState() {
+			return true, nil
+		}
 		if !isConflicting || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
 			continue
 		}
@@ -152,6 +155,8 @@ func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOut
 	}
 	return false, err
 }
+
+func (r *Replica) hasState() bool { return r.SnapshotError == "" && !r.DatabaseLost }
 
 // hasCommittedEntriesOf reports whether r is known to hold every entry of recovered up to last that was committed. The
 // commit index of recovered is of no use, because its promotion has raised that.

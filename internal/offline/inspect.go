@@ -12,19 +12,22 @@ import (
 )
 
 // recoveryVersion rises when a release may choose another source from the same reports than its predecessor.
-const recoveryVersion = 3
+const recoveryVersion = 4
 
 // Report is what a recovery needs to know of a data directory. termraft.DataDirReport documents the fields.
 type Report struct {
-	ClusterID       string
-	HostID          wire.HostID
-	IsIntact        bool
-	Incarnation     uint64
-	RecoveryVersion int
-	CatalogLineage  uint64
-	ExcludingVoters []wire.HostID
-	PeerGenerations map[wire.HostID]uint64
-	Replicas        []Replica
+	ClusterID            string
+	HostID               wire.HostID
+	IsIntact             bool
+	Incarnation          uint64
+	RecoveryVersion      int
+	CatalogLineage       uint64
+	ExcludingVoters      []wire.HostID
+	PeerGenerations      map[wire.HostID]uint64
+	Replicas             []Replica
+	IsFinalized          bool
+	Admission            []byte
+	QuarantinedPositions map[wire.GroupID]wire.Position
 }
 
 // Replica describes one stored replica. termraft.ReplicaReport documents the fields.
@@ -59,6 +62,10 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 		ClusterID: description.ClusterID, HostID: description.HostID, IsIntact: stored.Loss == wire.LossNone,
 		Incarnation: stored.State.Incarnation, PeerGenerations: make(map[wire.HostID]uint64),
 		Replicas: make([]Replica, len(stored.Groups)), RecoveryVersion: recoveryVersion,
+		IsFinalized: stored.State.IsProtocol6Finalized, QuarantinedPositions: make(map[wire.GroupID]wire.Position),
+	}
+	for _, group := range description.Quarantine.Groups {
+		report.QuarantinedPositions[group.ID] = description.Quarantine.GetHighestPosition(group.ID)
 	}
 	for _, peer := range stored.Peers {
 		report.PeerGenerations[peer.Host] = peer.GetMaxGeneration()
@@ -74,6 +81,9 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 		return nil, err
 	}
 	if report.ExcludingVoters, err = catalog.ReadExcludingVoters(&stored.State); err != nil {
+		return nil, err
+	}
+	if report.Admission, err = catalog.ReadAdmission(&stored.State); err != nil {
 		return nil, err
 	}
 	knownHosts, err := catalog.ListStoredHosts(&stored.State)

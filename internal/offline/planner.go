@@ -34,7 +34,8 @@ func newRecoveryPlanner(options *RecoveryOptions, own *Inspection) *recoveryPlan
 		options: options, hostID: own.HostID, replicas: make(map[wire.GroupID][]survivingReplica),
 		recovery: storage.Recovery{
 			Host: own.HostID, Sequence: own.Log.Host.Sequence, LostGenerations: options.listLostGenerations(),
-			Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]bool),
+			Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]wire.Retention),
+			FinalizesUpgrade: options.FinalizeUpgrade,
 		},
 	}
 	reports := slices.SortedFunc(slices.Values(options.Reports), func(a, b Report) int {
@@ -82,6 +83,29 @@ func (p *groupPlan) promotesEntriesOf(replica *Replica) bool {
 		replica.Group != wire.CatalogGroup && p.source.coversPosition(replica.Last)
 }
 
+// hasServed reports whether the group continues without a promotion, of this recovery or of one that has yet to serve.
+func (p *groupPlan) hasServed() bool {
+	return p.hasQuorum && p.source.findRecoveredPosition().Index == 0
+}
+
+// selectRetention returns until when replica, which is not the source, keeps its log.
+func (p *groupPlan) selectRetention(replica survivingReplica) wire.Retention {
+	recoveredAfter, isContinued := p.source.getContinuedPosition(), wire.HaveSameOrigin(p.source.Lineage, replica.Lineage)
+	if p.hasQuorum {
+		recoveredAfter, isContinued = p.source.RecoveredAfter, wire.IsRecoveredLineage(p.source.Lineage, replica.Lineage)
+	}
+	if replica.Group == wire.CatalogGroup { // the agent would announce an outdated promotion
+		isContinued = replica.findRecoveredPosition().Index == 0
+	}
+	switch {
+	case p.hasServed() || !isContinued:
+		return wire.RetainNone
+	case wire.IsCoveredByRecovery(replica.Last, recoveredAfter):
+		return wire.RetainUntilCovered
+	}
+	return wire.RetainUntilServed
+}
+
 // decideGroup may return a history together with an error.
 func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err error) {
 	if plan.history, err = selectHistory(p.replicas[id]); len(plan.candidates) == 0 {
@@ -93,12 +117,14 @@ func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err erro
 	mayServe := func(r survivingReplica) bool { return p.hasMajority(plan.ambiguous, r.Voters) }
 	switch {
 	case plan.hasQuorum && !slices.ContainsFunc(plan.ambiguous, mayServe):
-		return plan, nil
+		return plan, p.checkLoss(&plan)
 	case err != nil:
 		return groupPlan{}, err
 	}
-	plan.source, err = p.selectSource(plan.candidates)
-	return plan, err
+	if plan.source, err = p.selectSource(plan.candidates); err != nil {
+		return plan, err
+	}
+	return plan, p.checkLoss(&plan)
 }
 
 // listPromotedGroups maps each group that any survivor promotes to the result of getReplacedLineage.
@@ -120,20 +146,6 @@ func (r survivingReplica) getReplacedLineage() uint64 {
 	return r.Lineage
 }
 
-// checkExclusion fails if report has an exclusion that the recovery cannot end: the catalog, as far as that directory knows
-// it, has a majority without the lost hosts and the survivors.
-func (p *recoveryPlanner) checkExclusion(report *Report) error {
-	others := slices.DeleteFunc(slices.Clone(report.ExcludingVoters), func(host wire.HostID) bool {
-		return p.hasReport(host) || slices.Contains(p.options.LostHosts, host)
-	})
-	if len(others) <= len(report.ExcludingVoters)/2 {
-		return nil
-	}
-	return fmt.Errorf("the directory of host %d was declared lost or decommissioned, and the catalog's voters %v, which are "+
-		"not among the lost hosts, would still refuse it; name it as lost on the other survivors, or start it, save its groups "+
-		"with `termraft backup --allow-stale --group ID`, and run `termraft restore-group` on the cluster", report.HostID, others)
-}
-
 // planDirectory returns a decision for each replica of own, which describes the directory of p.hostID.
 func (p *recoveryPlanner) planDirectory(own *Report) (decisions []Decision, err error) {
 	if err = p.checkExclusion(own); err != nil {
@@ -152,6 +164,10 @@ func (p *recoveryPlanner) planDirectory(own *Report) (decisions []Decision, err 
 	if catalogErr != nil && !errors.Is(catalogErr, errMissingReport) {
 		return nil, fmt.Errorf("the catalog (group 0): %w", catalogErr)
 	}
+	if !own.IsFinalized && !p.options.FinalizeUpgrade && slices.ContainsFunc(decisions, func(d Decision) bool { return d.RetainsLog }) {
+		return nil, fmt.Errorf("host %d must keep logs until the recovered groups serve, but %w; pass FinalizeUpgrade (--finalize) on "+
+			"each survivor, after which no host of the cluster can run the previous release", own.HostID, wire.ErrUpgradeNotFinalized)
+	}
 	return decisions, nil
 }
 
@@ -159,7 +175,7 @@ func (p *recoveryPlanner) planDirectory(own *Report) (decisions []Decision, err 
 // that is never promoted.
 func (p *recoveryPlanner) checkOtherSurvivors() error {
 	other := *p
-	other.recovery = storage.Recovery{Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]bool)}
+	other.recovery = storage.Recovery{Promotions: make(map[wire.GroupID]storage.Promotion), Discards: make(map[wire.GroupID]wire.Retention)}
 	for i := range p.options.Reports {
 		report := &p.options.Reports[i]
 		if other.hostID = report.HostID; other.hostID == p.hostID {
@@ -191,6 +207,8 @@ func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) 
 		return decision, nil
 	case current.Lineage != reported.Lineage || current.Last != reported.Last:
 		return decision, errOutdatedReport
+	case errors.As(err, new(groupRefusal)):
+		return Decision{Action: Refuse, Refusal: err}, nil
 	case err != nil:
 		return decision, err
 	}
@@ -199,11 +217,15 @@ func (p *recoveryPlanner) planGroup(current survivingReplica) (Decision, error) 
 	if decision.Source == p.hostID {
 		decision.Action = Promote
 		p.recovery.Promotions[current.Group], err = p.buildPromotion(source, &plan.history)
-	} else {
-		decision.Action = Discard
-		p.recovery.Discards[current.Group] = true
+		return decision, err
 	}
-	return decision, err
+	retention := plan.selectRetention(current)
+	if retention != wire.RetainNone && retention == current.State.Retention {
+		return Decision{Action: Keep}, nil
+	}
+	decision.Action, decision.RetainsLog = Discard, retention != wire.RetainNone
+	p.recovery.Discards[current.Group] = retention
+	return decision, nil
 }
 
 // selectNewest returns the replica with the most up-to-date log. Among equals it avoids a permanent non-voter, and
@@ -238,55 +260,21 @@ func (p *recoveryPlanner) hasMajority(replicas []survivingReplica, voters []wire
 	return count > len(voters)/2
 }
 
-// selectSource returns the newest readable replica that has every entry that any survivor knows to be committed.
-func (p *recoveryPlanner) selectSource(replicas []survivingReplica) (survivingReplica, error) {
-	newest := selectNewest(replicas)
-	for _, host := range newest.ListHosts() {
-		if !p.hasReport(host) && !slices.Contains(p.options.LostHosts, host) {
-			return newest, fmt.Errorf("it has no majority, and host %d may hold a newer log; "+
-				"%w, or declare host %[1]d lost", host, errMissingReport)
-		}
-	}
-	readable := slices.DeleteFunc(slices.Clone(replicas), func(r survivingReplica) bool {
-		return r.SnapshotError != ""
-	})
-	if len(readable) == 0 {
-		return newest, fmt.Errorf("no survivor has a readable snapshot; delete the group or restore a backup: %s",
-			newest.SnapshotError)
-	}
-	committed := slices.MaxFunc(readable, func(a, b survivingReplica) int {
-		return cmp.Compare(a.CommitIndex, b.CommitIndex)
-	})
-	index := committed.CommitIndex
-	return selectNewestWithState(slices.DeleteFunc(slices.Clone(readable), func(r survivingReplica) bool {
-		return r.Last.Index < index || r.getTerm(index) != committed.getTerm(index)
-	}), readable)
-}
-
-// selectNewestWithState returns the newest of candidates. It refuses one that has lost its database while another of
-// survivors has the state, which the recovery would discard. If none has it, the other groups are still recovered.
-func selectNewestWithState(candidates, survivors []survivingReplica) (survivingReplica, error) {
-	newest := selectNewest(candidates)
-	complete := slices.DeleteFunc(survivors, func(r survivingReplica) bool { return r.DatabaseLost })
-	if !newest.DatabaseLost || len(complete) == 0 {
-		return newest, nil
-	}
-	other := selectNewest(complete)
-	if other.Last == newest.Last {
-		return other, nil
-	}
-	return newest, fmt.Errorf("host %d has the newest log, but not its database; start it once with that or a "+
-		"copy from host %d and inspect it again, or declare host %[1]d lost, which loses the entries after %[3]d",
-		newest.host.HostID, other.host.HostID, other.Last.Index)
-}
-
 // buildPromotion keeps the members of the newest membership, and any replacement that is in progress.
 func (p *recoveryPlanner) buildPromotion(source survivingReplica, h *history) (promotion storage.Promotion, err error) {
 	promotion.EarlierLineage = source.Lineage
+	// A survivor that has stored the finalization proves it for the whole cluster.
+	if p.options.FinalizeUpgrade || slices.ContainsFunc(p.options.Reports, func(r Report) bool { return r.IsFinalized }) {
+		promotion.RecoveredAfter = source.getContinuedPosition()
+	}
 	for _, replica := range h.superseded { // the new lineage must also supersede an outdated recovery
 		if wire.IsLaterLineage(replica.Lineage, promotion.EarlierLineage) {
 			promotion.EarlierLineage = replica.Lineage
 		}
+	}
+	// The survivor for which a log was retained may have started the next lineage before it was lost.
+	if slices.ContainsFunc(h.candidates, func(r survivingReplica) bool { return r.State.Retention != wire.RetainNone }) {
+		promotion.EarlierLineage += 1 << wire.LineageCounterShift
 	}
 	lastTerm := slices.MaxFunc(h.listReplicas(), func(a, b survivingReplica) int {
 		return cmp.Compare(a.State.Term, b.State.Term)

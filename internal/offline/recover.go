@@ -14,11 +14,13 @@ import (
 
 // RecoveryOptions configures PlanRecovery. termraft.RecoveryOptions documents the fields.
 type RecoveryOptions struct {
-	Log        wal.Options
-	LostHosts  []wire.HostID
-	Reports    []Report
-	UsedTerm   uint64
-	TrustClock bool
+	Log             wal.Options
+	LostHosts       []wire.HostID
+	Reports         []Report
+	UsedTerm        uint64
+	TrustClock      bool
+	AcceptLoss      []wire.GroupID
+	FinalizeUpgrade bool
 }
 
 // Action is what a recovery does to one replica.
@@ -29,7 +31,11 @@ const (
 	Keep Action = iota
 	Promote
 	Discard
+	Refuse
 )
+
+// ErrGroupsRefused says that a recovery leaves some groups without a majority.
+var ErrGroupsRefused = errors.New("some groups are refused, and stay unchanged")
 
 // Decision is the part of a Plan for one replica. termraft.GroupRecovery documents the fields.
 type Decision struct {
@@ -37,6 +43,8 @@ type Decision struct {
 	Source            wire.HostID
 	SourceLast        wire.Position
 	SourceCommitIndex uint64
+	RetainsLog        bool
+	Refusal           error
 }
 
 // Plan says what a recovery does to one data directory.
@@ -119,6 +127,16 @@ func (r *Report) lacksFences(generations map[wire.HostID]uint64) bool {
 		}
 	}
 	return false
+}
+
+// CheckRefusals returns an error that wraps ErrGroupsRefused and names the first refused group, if there is one.
+func (p *Plan) CheckRefusals() error {
+	for i, decision := range p.Decisions {
+		if decision.Action == Refuse {
+			return fmt.Errorf("%w; the first is group %d: %w", ErrGroupsRefused, p.Directory.Replicas[i].Group, decision.Refusal)
+		}
+	}
+	return nil
 }
 
 // Execute changes the data directory, unless the plan has nothing to do.

@@ -20,10 +20,26 @@ func (t *Table) HoldFences(hosts []wire.HostID) {
 	}
 }
 
+// GetDirectoryID returns the id under which the peers store this host's watermark.
+func (t *Table) GetDirectoryID() wire.DirectoryID { return t.identity.directory }
+
+// ExemptFromFence selects the one directory of host that its held fence does not cover.
+func (t *Table) ExemptFromFence(host wire.HostID, directory wire.DirectoryID) {
+	for _, p := range t.heldPeers {
+		if p.Link.Host == host {
+			p.exemptDirectory = directory
+		}
+	}
+}
+
 // ReleaseFences makes the held fences replace the watermarks of their hosts.
 func (t *Table) ReleaseFences() {
 	for _, p := range t.heldPeers {
+		watermark := p.state.FindWatermark(p.exemptDirectory)
 		p.state.SetWatermark(0, p.heldFence)
+		if p.exemptDirectory != 0 && watermark.Boot != 0 {
+			p.state.SetWatermark(p.exemptDirectory, watermark)
+		}
 		p.heldFence = wire.Watermark{}
 		t.markStateDirty(p)
 	}

@@ -18,6 +18,8 @@ type Peer struct {
 	isStateDirty bool
 	// heldFence replaces state at ReleaseFences. It is zero for most peers.
 	heldFence wire.Watermark
+	// exemptDirectory, if not zero, keeps its own watermark beside that fence.
+	exemptDirectory wire.DirectoryID
 
 	boot        wire.BootID
 	sequence    uint64           // of the latest frame

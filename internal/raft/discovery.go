@@ -65,7 +65,7 @@ func (r *Replica) SetHint(hint Hint) {
 func (r *Replica) GetRecoveredPosition() wire.Position {
 	// A leader begins its term with an empty entry, so only a recovery begins a later term with a membership.
 	position := r.membership.Position
-	isLast := len(r.membership.Voters) == 1 && position.Term == r.state.Term && position.Index == r.log.last
+	isLast := len(r.membership.Voters) == 1 && position.Term == r.state.Term && position.Index == r.log.last && !r.IsRetained()
 	if !isLast || position.Index <= 1 || r.group == wire.CatalogGroup || r.log.findTerm(position.Index-1) == position.Term {
 		return wire.Position{}
 	}

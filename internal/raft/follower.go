@@ -69,6 +69,7 @@ func (r *Replica) acceptLeader(from *Link, envelope *wire.Envelope) bool {
 		r.campaign = nil
 		r.timer = electionTimer{}
 		r.setRemoved(false)
+		r.endRetention()
 		if from.Suspected {
 			r.scheduleEarlyPreVote()
 		}

@@ -58,8 +58,8 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 
 func (r *Replica) cloneMembership() wire.Membership {
 	return wire.Membership{
-		Lineage: r.membership.Lineage,
-		Voters:  slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
+		Lineage: r.membership.Lineage, RecoveredAfter: r.membership.RecoveredAfter,
+		Voters: slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
 		NonVoters: slices.Clone(r.membership.NonVoters),
 		PinnedAt:  r.membership.PinnedAt, RemovedHosts: slices.Clone(r.membership.RemovedHosts),
 	}

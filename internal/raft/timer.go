@@ -55,7 +55,7 @@ func (r *Replica) attemptElection() {
 	if r.campaign != nil {
 		r.timer.failedCampaigns++
 	}
-	if !r.state.Removed && (r.campaign != nil || r.IsLeaderOverdue() || !r.IsVoter()) {
+	if r.IsRetained() || !r.state.Removed && (r.campaign != nil || r.IsLeaderOverdue() || !r.IsVoter()) {
 		r.sendMemberQueries()
 	}
 	if r.canCampaign(causeNoLeader) {

@@ -22,6 +22,8 @@ const maxRecoveryBatchBytes = 64 << 20
 type Promotion struct {
 	// EarlierLineage is the latest one that the new lineage supersedes.
 	EarlierLineage uint64
+	// RecoveredAfter is that of wire.Membership. It must be zero until the upgrade is finalized.
+	RecoveredAfter wire.Position
 	Term           uint64
 	Learners       []wire.Learner
 	NonVoters      []wire.HostID
@@ -35,7 +37,10 @@ type Recovery struct {
 	// Sequence is that of the stored state from which the changes were computed.
 	Sequence   uint64
 	Promotions map[wire.GroupID]Promotion
-	Discards   map[wire.GroupID]bool
+	// Discards holds the replicas that lose their ids. Those with wire.RetainNone lose their logs too.
+	Discards map[wire.GroupID]wire.Retention
+	// FinalizesUpgrade sets wire.HostState.IsProtocol6Finalized.
+	FinalizesUpgrade bool
 	// Registry replaces wire.HostState.Registry.
 	Registry []byte
 	// LostGenerations maps each lost host to the highest generation that a survivor has seen of it.
@@ -90,12 +95,21 @@ func (w *recoveryWriter) writeChanges() error {
 			if err := w.encodePromotion(group, promotion); err != nil {
 				return fmt.Errorf("group %d: %w", group.ID, err)
 			}
-		} else if w.recovery.Discards[group.ID] {
-			w.batch.DeleteGroup(group.ID)
-			w.batch.PutHardState(group.ID, wire.HardState{Replica: wire.ReplicaID(w.drawID()), Tombstone: true})
+		} else if retention, isDiscarded := w.recovery.Discards[group.ID]; isDiscarded {
+			w.encodeDiscard(group, retention)
 		}
 	}
 	return w.flushBatch()
+}
+
+func (w *recoveryWriter) encodeDiscard(group *wire.StoredGroup, retention wire.Retention) {
+	state := group.HardState
+	if retention == wire.RetainNone {
+		w.batch.DeleteGroup(group.ID)
+		state = wire.HardState{Tombstone: true}
+	}
+	state.Replica, state.PreviousReplica, state.Retention = wire.ReplicaID(w.drawID()), 0, retention
+	w.batch.PutHardState(group.ID, state)
 }
 
 // flushBatch keeps the sequence. A higher one would count for the last boot, and hide a rollback of as many batches.
@@ -120,6 +134,7 @@ func (w *recoveryWriter) encodeHostChanges() {
 	encodeMigration(w.batch, w.stored)
 	state := w.stored.State
 	state.Registry = w.recovery.Registry
+	state.IsProtocol6Finalized = state.IsProtocol6Finalized || w.recovery.FinalizesUpgrade
 	state.IsRestoreUnchecked = false // the operator has named the hosts that will not answer
 	if w.stored.Loss != wire.LossNone || changeCount == len(w.stored.Groups) {
 		state.Generation += RecoveryIncrement
@@ -203,6 +218,7 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 		Position: wire.Position{Index: next, Term: promotion.Term}, Lineage: lineage,
 		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
 		NonVoters: promotion.NonVoters, PinnedAt: GetLatestMembership(group).PinnedAt,
+		RecoveredAfter: promotion.RecoveredAfter,
 	}
 	w.batch.PutHardState(group.ID, wire.HardState{
 		Replica: replica, Term: promotion.Term, Vote: replica,

@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -166,17 +165,6 @@ func TestEntriesAreNotJoinedAfterAnUncommittedChangeToOneVoter(t *testing.T) {
 	if group := f.restartLog().Groups[0]; group.LastIndex > 2 {
 		t.Fatalf("the log %+v continues after the replaced entry 2", group)
 	}
-}
-
-func TestSoleVoterKeepsItsEntriesAfterDamageBeforeAChangeOfVoters(t *testing.T) {
-	knownissue.ExpectFailure(t, "LastIndex is 1, expected LossDamaged and 4", func(t *testing.T) {
-		f := newSalvageFixture(t)
-		f.writeMembership(wire.Member{Host: 2, Replica: 2})
-		f.writeCommandAfterDamage()
-		f.writeMembership()
-		f.writeCommand()
-		f.requireCommandsFrom(4)
-	})
 }
 
 // Replay meets the relocated commands, then the damage, and only then the memberships and the group's state record.

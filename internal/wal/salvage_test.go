@@ -89,25 +89,6 @@ func TestCrashDuringARepairIsNoLoss(t *testing.T) {
 	})
 }
 
-func TestSoleVoterKeepsItsEntriesAfterTwoDamagedFramesOfAnotherGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "read entries 2 to 2 of group 1", func(t *testing.T) {
-		memory := newTestMemory()
-		options := newTestOptions(memory, newRandom(1))
-		log, _ := openTestLog(t, options)
-		var batch Batch
-		addInitialSnapshot(&batch, 1, 1)
-		require.NoError(t, log.Write(&batch))
-		for index := range uint64(2) {
-			writeEntryOfGroups(t, log, index+1, 2)
-			flipBitOfLastRecord(t, memory, log, 2)
-		}
-		writeEntryOfGroups(t, log, 2, 1)
-		memory.Crash(nil)
-		log, _ = openTestLog(t, options)
-		require.NoError(t, checkEntry(log, 1, 2))
-	})
-}
-
 func TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem(t *testing.T) {
 	for name, v := range map[string]struct {
 		voterCount wire.HostID

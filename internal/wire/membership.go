@@ -29,6 +29,8 @@ type Membership struct {
 	PinnedAt Position
 	// RemovedHosts holds the hosts that manual changes have last removed or made non-voters, in that order.
 	RemovedHosts []HostID
+	// RecoveredAfter is the last entry that the latest recovery has kept of the earlier lineage, or zero.
+	RecoveredAfter Position
 	// UnknownFields holds the ignorable tagged fields of a later build, so that all replicas encode the same bytes.
 	UnknownFields string
 }

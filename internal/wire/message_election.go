@@ -126,6 +126,9 @@ func (MemberQuery) AppendTo(buffer []byte) []byte { return buffer }
 type MemberQueryResponse struct {
 	HoldsGroup bool     // the sender has entries
 	RemovedAt  Position // a committed entry at which the membership lacks the recipient, or zero
+	// IsServing and RecoveredAfter, which is that of Membership, are set by a serving leader for another lineage.
+	IsServing      bool
+	RecoveredAfter Position
 }
 
 // Kind implements Body.
@@ -134,10 +137,14 @@ func (MemberQueryResponse) Kind() MessageKind { return KindMemberQueryResponse }
 // AppendTo implements Body.
 func (m MemberQueryResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.HoldsGroup)
-	return m.RemovedAt.AppendTo(buffer)
+	fields := NewFieldEncoder(m.RemovedAt.AppendTo(buffer))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeMemberQueryResponse reads the body of a KindMemberQueryResponse message.
 func DecodeMemberQueryResponse(d *Decoder) MemberQueryResponse {
-	return MemberQueryResponse{HoldsGroup: d.ReadBool(), RemovedAt: DecodePosition(d)}
+	m := MemberQueryResponse{HoldsGroup: d.ReadBool(), RemovedAt: DecodePosition(d)}
+	d.ReadFields(m.visitFields)
+	return m
 }

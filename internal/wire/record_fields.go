@@ -4,7 +4,7 @@ package wire
 // number of its type. docs/wire-format.md says when a host may set it.
 
 func (s *HardState) visitFields(c *FieldCodec) {
-	visitNoFields(c)
+	VisitUvarint(c, Required(1), &s.Retention)
 }
 
 // HasFields reports whether the encoding of s has a tagged field.
@@ -18,6 +18,8 @@ func (m *Membership) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Required(1), &m.PinnedAt.Index)
 	VisitUvarint(c, Required(2), &m.PinnedAt.Term)
 	VisitList(c, Required(3), &m.RemovedHosts)
+	VisitUvarint(c, Ignorable(4), &m.RecoveredAfter.Index)
+	VisitUvarint(c, Ignorable(5), &m.RecoveredAfter.Term)
 	c.PreserveUnknownFields(&m.UnknownFields)
 }
 
@@ -59,4 +61,10 @@ func (info *FrameInfo) visitFields(c *FieldCodec) {
 // The tagged fields of a message end its body.
 func (m *CatalogMessage) visitFields(c *FieldCodec) {
 	visitNoFields(c)
+}
+
+func (m *MemberQueryResponse) visitFields(c *FieldCodec) {
+	c.VisitBool(Ignorable(1), &m.IsServing)
+	VisitUvarint(c, Ignorable(2), &m.RecoveredAfter.Index)
+	VisitUvarint(c, Ignorable(3), &m.RecoveredAfter.Term)
 }

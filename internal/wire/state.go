@@ -27,6 +27,7 @@ type HardState struct {
 	DatabaseLost bool
 	// DatabaseLimit is the highest applied index with which a state machine's own database holds a state of this log.
 	DatabaseLimit uint64
+	Retention     Retention
 }
 
 // NoDatabaseLimit is the HardState.DatabaseLimit of a replica whose database follows its log.

@@ -201,8 +201,7 @@ func TestRecoverRefusesToDiscardTheOnlyDatabase(t *testing.T) {
 		c.IsolateHost(2)
 		c.commitCommands(1, 1)
 		err := c.recoverWithReports(2, c.startRecoveryWithoutDatabase(1))
-		expectTrue(t, strings.Contains(fmt.Sprint(err), "host 1 has the newest log, but not its database"),
-			"the recovery gave %v", err)
+		expectMessage(t, err, "host 1 has entries up to", "but not its database", "--accept-loss 2")
 	})
 }
 

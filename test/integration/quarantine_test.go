@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -82,7 +83,13 @@ func TestRefillFromARecoveredGroupKeepsTheQuarantinedLog(t *testing.T) {
 		c.damageFrameOf(3, "damaged command")
 		c.stopHosts(1)
 		c.startHosts(2, 3)
-		c.recoverSurvivors([]hostID{2, 3}, 1)
+		c.stopHosts(2, 3)
+		options := termraft.RecoveryOptions{LostHosts: []hostID{1}, Reports: c.inspectDisks(2, 3), AcceptLoss: []groupID{1}}
+		for _, host := range []hostID{2, 3} {
+			_, err := c.recoverWith(host, options)
+			c.checkError(err)
+		}
+		c.startHosts(2, 3)
 		c.waitForCommands(2, 1, "first")
 		c.waitForCommands(3, 1, "first")
 		c.runOnFullVolume(3)

@@ -22,56 +22,11 @@ func TestRecoveryDoesNotServeBesideLostHostsThatAreOnlyCutOff(t *testing.T) {
 	})
 }
 
-// See journal/bug-recovery-of-a-host-that-was-declared-lost.md.
-func TestHostThatWasDeclaredLostServesItsRecoveredGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
-		runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4, 5}}, func(c *directoryCluster) {
-			c.stopHosts(4, 5)
-			c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 4))
-			c.expectRecovery(4, nil, []hostID{5}, 1, 0)
-			c.startHosts(4)
-			c.waitForCommands(4, 2, "first")
-		})
-	})
-}
-
-// See journal/bug-former-replica-after-a-recovery.md.
-func TestFormerMemberRejoinsARecoveredGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "has the voters [4 5]", func(t *testing.T) {
-		runWithFormerMemberOfRecoveredGroup(t, func(c *directoryCluster) {
-			c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
-			c.waitForMembers(1, 4, 5)
-		})
-	})
-}
-
-func TestFormerMemberRejoinsARecoveredGroupOnceItsReplicaIsDeleted(t *testing.T) {
-	runWithFormerMemberOfRecoveredGroup(t, func(c *directoryCluster) {
-		c.checkError(c.hosts[4].DeleteGroup(c.newContext(), 1))
-		c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
-		c.waitForMembers(1, 4, 5)
-	})
-}
-
-// runWithFormerMemberOfRecoveredGroup runs test once host 5 is the only member of group 1, which host 4 left before the recovery.
-func runWithFormerMemberOfRecoveredGroup(t *testing.T, test func(c *directoryCluster)) {
-	runManagedDeployment(t, 6, func(c *directoryCluster) {
-		c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 4))
-		c.createGroup(1, 2, c.hostIDs...)
-		time.Sleep(recoveryBound)
-		c.stopHosts(5, 6)
-		c.expectRecovery(5, nil, []hostID{6}, 1, 0)
-		c.startHosts(5)
-		c.waitForVoters(5)
-		c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 6))
-		test(c)
-	})
-}
-
 // See journal/bug-recovery-fences-replacement-disks.md.
-func TestRecoveryKeepsTheVotesOfReplacementDisks(t *testing.T) {
+func TestRecoveryKeepsTheVotesOfStoppedReplacementDisks(t *testing.T) {
 	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
 		runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) {
+			c.stopHosts(2, 3)
 			c.recoverSurvivors([]hostID{1}, 2, 3)
 			time.Sleep(2 * recoveryBound)
 			c.expectCommands(1, 1, "first")
@@ -81,7 +36,7 @@ func TestRecoveryKeepsTheVotesOfReplacementDisks(t *testing.T) {
 }
 
 // runRecoveryBesideReplacementDisks calls recoverGroup for group 1, whose voters 2 and 3 have lost their disks. Their
-// new disks are stopped, and are the majority of group 2.
+// new disks are the majority of group 2.
 func runRecoveryBesideReplacementDisks(t *testing.T, recoverGroup func(c *directoryCluster)) {
 	runDeployment(t, 5, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
 		c.usesCallback = true
@@ -92,7 +47,6 @@ func runRecoveryBesideReplacementDisks(t *testing.T, recoverGroup func(c *direct
 		c.checkError(c.requestGroup(4, 2, 2, 3, 4))
 		time.Sleep(recoveryBound)
 		c.commitCommand(4, 2, "first")
-		c.stopHosts(2, 3)
 		recoverGroup(c)
 		time.Sleep(recoveryBound)
 		c.waitForCommands(4, 2, "first")

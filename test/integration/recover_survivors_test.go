@@ -113,5 +113,17 @@ func TestFormerMemberThatTakesPartInARecoveryRejoins(t *testing.T) {
 }
 
 func TestRecoveryWithTheReportsOfReplacementDisksKeepsTheirVotes(t *testing.T) {
-	runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) { c.recoverSurvivors(listHosts(1, 3)) })
+	runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) {
+		c.stopHosts(2, 3)
+		c.recoverSurvivors(listHosts(1, 3))
+	})
+}
+
+func TestRecoveryKeepsTheVotesOfRunningReplacementDisks(t *testing.T) {
+	runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) {
+		c.restartHosts(2, 3) // no fence takes an id that was drawn in the current run
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		time.Sleep(2 * recoveryBound)
+		c.restartHosts(1, 2, 3)
+	})
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -262,45 +261,6 @@ func runRollbackRecovery(t *testing.T, hasKeptGroup bool) {
 	}
 	c.waitForVoters(1, 2, 3)
 	c.expectCommandsEverywhere("first")
-}
-
-func TestRecoverPassesOverDamagedSnapshot(t *testing.T) {
-	runRecoveryTest(t, 5, 1, func(c *directoryCluster) {
-		c.proposeToGroups(1, fileSizedCommand)
-		c.stopHosts(2)
-		c.proposeToGroups(1, "lost")
-		_, err := c.getGroup(1, 1).Snapshot(c.Context())
-		c.checkError(err)
-		lostHosts := []termraft.HostID{3, 4, 5}
-		c.wipeHosts(lostHosts...)
-		c.stopHosts(1)
-		for path := range c.readFiles(filepath.Join(c.getDataDir(1), "snapshots")) {
-			c.checkError(os.Truncate(path, 100))
-		}
-		_, err = c.recoverHost(1, nil, 2, 3, 4, 5)
-		c.expectErrorText(err, "no survivor has a readable snapshot")
-		reports := c.inspectHosts(1, 2)
-		c.expectRecovery(1, reports, lostHosts, 0, 1)
-		c.expectRecovery(2, reports, lostHosts, 1, 0)
-		c.startHosts(c.hostIDs...)
-		c.waitForVoters(c.hostIDs...)
-		c.expectCommandsEverywhere("first", fileSizedCommand)
-	})
-}
-
-func TestUnreadableSnapshotDoesNotBlockTheRecoveryOfOtherGroups(t *testing.T) {
-	knownissue.ExpectFailure(t, "no survivor has a readable snapshot", func(t *testing.T) {
-		runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
-			c.proposeToGroups(1, fileSizedCommand)
-			_, err := c.getGroup(1, 2).Snapshot(c.Context())
-			c.checkError(err)
-			c.stopHosts(c.hostIDs...)
-			for path := range c.readFiles(filepath.Join(c.getDataDir(1), "snapshots")) {
-				c.checkError(os.Remove(path))
-			}
-			c.expectRecovery(1, nil, []termraft.HostID{2, 3}, 1, 0)
-		})
-	})
 }
 
 // The newer last term does not win if that log contradicts an entry that the other survivor knows to be committed.

@@ -1,0 +1,50 @@
+package loop
+
+import (
+	"errors"
+
+	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+var errLogRetained = errors.New("a recovery has chosen the log of another host, and this replica keeps its own until that " +
+	"host leads the group; start that host, whose status says what it waits for; if it is lost or refused, repeat " +
+	"`termraft recover` with it among the lost hosts")
+
+// handleRecoveredLineage takes the current message, which is from a lineage to which r may yield.
+func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {
+	switch envelope := &l.envelope; envelope.Kind {
+	case wire.KindHeartbeat:
+		raft.SendTo(&r.raft, from, envelope.From, wire.LaneControl, wire.MemberQuery{})
+	case wire.KindMemberQueryResponse:
+		wire.Dispatch(&l.decoder, wire.DecodeMemberQueryResponse, func(m wire.MemberQueryResponse) {
+			if r.raft.IsReplacedBy(envelope.Lineage, &m) {
+				l.deleteReplacedLog(r)
+			} else if m.IsServing {
+				l.reportForeignGroup(r, from)
+			}
+		})
+	default:
+	}
+}
+
+// deleteReplacedLog lets r join the recovered lineage. A retained replica has applied nothing, so its run continues.
+func (l *Loop) deleteReplacedLog(r *replica) {
+	switch {
+	case !r.raft.IsRetained():
+		DiscardGroup{ID: r.id, Lineage: r.raft.GetMembership().Lineage}.handle(l)
+	case r.group == nil:
+		l.deleteLog(r, &request.Request{})
+	default:
+		l.restartEmpty(r)
+	}
+}
+
+// restartEmpty deletes the log of a running replica that has applied none of it.
+func (l *Loop) restartEmpty(r *replica) {
+	r.calls.AbortRequests(request.ErrSkipped)
+	r.raft.Stop()
+	l.deleteLog(r, &request.Request{})
+	r.raft.Start()
+}

@@ -1,0 +1,34 @@
+package raft
+
+import "github.com/lorimer-scheduling/termraft/internal/wire"
+
+// IsRetained reports whether a recovery has replaced the log with that of another host, which has not served yet.
+func (r *Replica) IsRetained() bool { return r.state.Retention != wire.RetainNone }
+
+// endRetention makes the replica an ordinary one, because its own lineage has a leader.
+func (r *Replica) endRetention() {
+	r.stateDirty = r.stateDirty || r.IsRetained()
+	r.state.Retention = wire.RetainNone
+}
+
+// MayYieldTo reports whether the replica has no vote to keep, and lineage is a recovery of its own. The agent replaces
+// the catalog's replica, because a recovered catalog leads before it is confirmed.
+func (r *Replica) MayYieldTo(lineage uint64) bool {
+	return (r.IsRetained() || r.state.Removed) && r.group != wire.CatalogGroup && wire.IsRecoveredLineage(lineage, r.lineage)
+}
+
+// IsReplacedBy reports whether the answer m from lineage proves that the log is no longer needed.
+func (r *Replica) IsReplacedBy(lineage uint64, m *wire.MemberQueryResponse) bool {
+	last := wire.Position{Index: r.log.last, Term: r.log.findTerm(r.log.last)}
+	return r.MayYieldTo(lineage) && m.IsServing &&
+		(r.state.Retention == wire.RetainUntilServed || wire.IsCoveredByRecovery(last, m.RecoveredAfter))
+}
+
+// AnswerForeignQuery answers a MemberQuery from another lineage.
+func (r *Replica) AnswerForeignQuery(from *Link, envelope *wire.Envelope) {
+	response := wire.MemberQueryResponse{HoldsGroup: true}
+	if r.IsServingLeader() && r.environment.SpeaksProtocol6(from) {
+		response.IsServing, response.RecoveredAfter = true, r.membership.RecoveredAfter
+	}
+	SendTo(r, from, envelope.From, wire.LaneControl, response)
+}

@@ -1,0 +1,102 @@
+package termraft_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+// runWithRetainedLog runs test once hosts 1 and 2 of five are recovered. The source of group 1 is host 2.
+func runWithRetainedLog(t *testing.T, test func(c *directoryCluster)) {
+	runRecoveryTest(t, 5, 1, func(c *directoryCluster) {
+		c.wipeHosts(3, 4, 5)
+		time.Sleep(electionTimeout)
+		c.stopHosts(1, 2)
+		reports := c.inspectHosts(1, 2)
+		c.expectRecovery(1, reports, listHosts(3, 5), 0, 1)
+		c.expectRecovery(2, reports, listHosts(3, 5), 1, 0)
+		test(c)
+	})
+}
+
+func TestRecoveryKeepsBothSurvivingLogsUntilTheGroupHasServed(t *testing.T) {
+	runWithRetainedLog(t, func(c *directoryCluster) {
+		c.startHosts(1)
+		time.Sleep(2 * recoveryBound)
+		c.expectErrorText(c.getGroup(1, 1).Status().Err, "keeps its own until")
+		c.stopHosts(1)
+		replica := c.inspectReplica(1, 1)
+		expectTrue(c.T, replica.Retained && replica.Last.Index > 0, "host 1 has the replica %+v, expected a retained log", replica)
+
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first")
+		c.stopHosts(1)
+		expectEqual(c.T, "Retained", c.inspectReplica(1, 1).Retained, false)
+	})
+}
+
+func TestRepeatedRecoveryPromotesARetainedLog(t *testing.T) {
+	runWithRetainedLog(t, func(c *directoryCluster) {
+		c.wipeHosts(2)
+		c.expectRecovery(1, nil, listHosts(2, 5), 1, 0)
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first")
+	})
+}
+
+func TestStaleBackupSavesARetainedLog(t *testing.T) {
+	runWithRetainedLog(t, func(c *directoryCluster) {
+		c.startHosts(1)
+		time.Sleep(recoveryBound)
+		var backup bytes.Buffer
+		_, err := c.hosts[1].Backup(c.newContext(), &backup, termraft.BackupOptions{AllowStale: true, Groups: []groupID{1}})
+		c.checkError(err)
+		restored := newDirectoryCluster(c.T, "restored", 1, 1)
+		c.checkError(restored.restoreHost(1, backup.Bytes()))
+		restored.startHosts(1)
+		restored.waitForCommands(1, 1, "first")
+	})
+}
+
+// The recovery cannot see that the source has lost its database since its last run.
+func TestRetainedDatabaseOutlastsASourceWithoutItsDatabase(t *testing.T) {
+	runDatabaseHosts(t, 4, func(t *testing.T, c *databaseCluster) {
+		reports := c.startRecoveryWithoutDatabase(1)
+		reports[0].Replicas[databaseGroup].DatabaseLost = false
+		for _, host := range []hostID{1, 2} {
+			requireNoError(t, c.recoverWithReports(host, reports))
+			c.StartHost(host)
+			c.startDatabaseGroup(host)
+		}
+		time.Sleep(4 * recoveryBound)
+		expectMessage(t, c.GetGroup(1, databaseGroup).Status().Err, "database")
+		c.StopHost(1)
+		c.StopHost(2)
+		_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
+			DataDir: termrafttest.DataDir, FS: c.GetDisk(2), LostHosts: []hostID{1, 3, 4}, TrustClock: true,
+		})
+		requireNoError(t, err)
+		c.StartHost(2)
+		c.startDatabaseGroup(2)
+		c.expectCounts(2, 5, 0)
+	})
+}
+
+func TestRecoveryWithARetainedLogRequiresTheFinalization(t *testing.T) {
+	runRecoveryTest(t, 5, 1, func(c *directoryCluster) {
+		c.wipeHosts(3, 4, 5)
+		c.stopHosts(1, 2)
+		options := termraft.RecoveryOptions{LostHosts: listHosts(3, 5), Reports: c.inspectHosts(1, 2)}
+		options.Reports[0].UpgradeFinalized = false
+		_, err := c.recoverWith(2, options)
+		expectError(c.T, err, termraft.ErrUpgradeNotFinalized)
+		expectMessage(c.T, err, "host 1", "--finalize")
+		options.FinalizeUpgrade = true
+		c.expectRecoveredCommands(options, "first")
+	})
+}
