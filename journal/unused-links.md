@@ -1,7 +1,6 @@
-# Links to hosts that share no group are kept
+# Links to hosts that share no group
 
-`raft.Environment.Links` has a link for every host that this process has exchanged a frame with, and each tick visits all of them.
-The list is bounded by the hosts that the cluster has had since the process started.
+`raft.Environment.Links` had a link for every host with which the process had exchanged a frame, until it ended.
 
 | Links, none shared | One tick of a loop without groups, three runs | Heap |
 |---|---|---|
@@ -11,6 +10,14 @@ The list is bounded by the hosts that the cluster has had since the process star
 
 These links had no frame buffers; a used lane may keep up to 64 KiB more. At ten ticks a second, 3,000 links take under 0.1% of a core.
 
-Dropping them was rejected by reasoning. `Link.Index` indexes the peer table, and the rollback check tells members from contacts by it.
-Replicas hold pointers to links. A peer's record is also this host's evidence of that peer's rollback, so it must outlive the last
-shared group. A second list of the active links would save the time but not the memory, and the time is too small to justify it.
+We first rejected dropping them, for three reasons. Each has a small answer:
+
+| Objection | Answer |
+|---|---|
+| A peer's record is this host's evidence of that peer's rollback | That part stays, as it does on disk: one `wire.PeerState`, a directory id and a time |
+| `Link.Index` indexes the peer table, and the start tells members from contacts by it | Both lists are compacted together, and never while the start is being verified |
+| Replicas, also stopped ones, hold pointers to links, and compare them | See below |
+
+About 15 fields point to links. A pass over them would break silently when someone adds one. Instead a released link is reset, and
+the environment keeps a weak pointer to it. If anything still refers to it, the next use finds the same object; otherwise it gets an equal
+new one. The simulator therefore stays deterministic. A link is released after 60 ET without use.

@@ -11,12 +11,4 @@ type ListContactTimes struct {
 	Result chan<- map[wire.HostID]time.Duration
 }
 
-func (event ListContactTimes) handle(l *Loop) {
-	times := map[wire.HostID]time.Duration{}
-	for _, p := range l.peers.ListPeers() {
-		if contactAt := p.GetContactTime(); contactAt != 0 {
-			times[p.Link.Host] = contactAt
-		}
-	}
-	event.Result <- times
-}
+func (event ListContactTimes) handle(l *Loop) { event.Result <- l.peers.ListContactTimes() }

@@ -47,4 +47,5 @@ func (l *Loop) tickPeers() {
 	}
 	l.peers.ShrinkBuffers()
 	l.environment.ExpireRecentLinks()
+	l.peers.ReleaseUnusedPeers()
 }

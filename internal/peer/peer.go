@@ -47,6 +47,8 @@ type Table struct {
 	environment *raft.Environment
 	boot        wire.BootID
 	peers       []*Peer // by raft.Link.Index
+	released    map[wire.HostID]releasedPeer
+	releaseAt   time.Duration // of the next ReleaseUnusedPeers
 	identity    identity
 	heldPeers   []*Peer // those with a heldFence
 	// configuredPeers is the argument of SetConfiguredPeers.
@@ -76,10 +78,9 @@ func (p *Peer) GetContactTime() time.Duration { return p.contactAt }
 
 // GetPeer returns the peer of link.
 func (t *Table) GetPeer(link *raft.Link) *Peer {
-	for _, added := range t.environment.Links[len(t.peers):] {
-		t.peers = append(t.peers, &Peer{
-			Link: added, state: wire.PeerState{Host: added.Host},
-		})
+	if link.Index >= len(t.peers) || t.peers[link.Index].Link != link {
+		t.environment.RetainLink(link)
+		t.addPeersOfNewLinks()
 	}
 	return t.peers[link.Index]
 }

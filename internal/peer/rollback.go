@@ -53,7 +53,7 @@ type identity struct {
 func NewTable(
 	environment *raft.Environment, boot wire.BootID, stored *wire.StoredHost, contacts []wire.HostID, isSoleVoter bool,
 ) *Table {
-	t := &Table{environment: environment, boot: boot}
+	t := &Table{environment: environment, boot: boot, released: map[wire.HostID]releasedPeer{}}
 	own := &t.identity
 	e := t.environment
 	boots := slices.Clone(stored.State.Boots)

@@ -65,6 +65,7 @@ func (t *Table) WithdrawWrite() {
 	own := &t.identity
 	own.isRegistryDirty = true
 	own.hasSubmittedFinalization = t.environment.IsProtocol6Finalized
+	t.restoreReleasedPeers()
 	for _, p := range t.ListPeers() {
 		if p.state.Watermark.Boot != 0 || p.state.AppVersion != 0 {
 			t.markStateDirty(p)

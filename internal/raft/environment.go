@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"weak"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -71,7 +72,7 @@ type Environment struct {
 	ElectionsWon uint64
 	LeadsCatalog bool
 
-	// Links holds every link in creation order, and Outgoing those that have a frame to send.
+	// Links holds every link that is not released, and Outgoing those that have a frame to send.
 	Links, Outgoing []*Link
 	// RecentLinks holds those that are in use; see ExpireRecentLinks.
 	RecentLinks []*Link
@@ -92,6 +93,7 @@ type Environment struct {
 	// number of the leaders' pending reads.
 	newCallCount, arrivalCount, readCount int
 	linksByHost                           map[wire.HostID]*Link
+	releasedLinks                         map[wire.HostID]weak.Pointer[Link]
 }
 
 // CountNewCall notes a call that has reached this host, from its caller or from a follower.
@@ -119,12 +121,9 @@ func (e *Environment) GetHeartbeatInterval() time.Duration {
 func (e *Environment) GetLink(host wire.HostID) *Link {
 	link := e.linksByHost[host]
 	if link == nil {
-		if e.linksByHost == nil {
-			e.linksByHost = make(map[wire.HostID]*Link)
+		if link = e.releasedLinks[host].Value(); link == nil {
+			link = &Link{Host: host, isReleased: true}
 		}
-		link = &Link{Host: host, Index: len(e.Links)}
-		e.linksByHost[host] = link
-		e.Links = append(e.Links, link)
 	}
 	e.recordUse(link)
 	return link
@@ -179,6 +178,7 @@ type Link struct {
 
 	usedAt              time.Duration
 	isRecent            bool // the link is in Environment.RecentLinks
+	isReleased          bool // the link is not in Environment.Links
 	window, largeWindow linkWindow
 	isDiskFull          bool
 	speaksProtocol6     bool

@@ -2,13 +2,14 @@ package raft
 
 import "slices"
 
-// A link lasts as long as the process, because its peer is a witness of this host's disk. A host may have met thousands,
-// as the catalog's leader or for a survey, so periodic work visits only Environment.RecentLinks.
+// A host may have thousands of links, as the catalog's leader or for a survey, so periodic work visits only
+// Environment.RecentLinks.
 
 // recordUse keeps link in RecentLinks, or puts it back.
 func (e *Environment) recordUse(link *Link) {
 	link.usedAt = e.Now
 	if !link.isRecent {
+		e.RetainLink(link)
 		link.isRecent = true
 		e.RecentLinks = append(e.RecentLinks, link)
 	}

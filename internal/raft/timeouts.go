@@ -45,4 +45,6 @@ const (
 	minStableDuration = 2 * timing.ET
 	// recentLinkTimeout outlasts every period in which a link's last use matters, such as that of a health sample.
 	recentLinkTimeout = 10 * timing.ET
+	// linkReleaseTimeout outlasts several of the catalog's default poll intervals, so that a forwarder keeps its links.
+	linkReleaseTimeout = 60 * timing.ET
 )
