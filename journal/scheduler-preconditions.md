@@ -1,0 +1,14 @@
+# The scheduler's lease clock and attempts
+
+A delayed duplicate could revive an expired worker or a collected task. A finish from a task's earlier assignment was accepted if the
+task had returned to the same worker. Commands now carry the lease clock that their sender last read, and a finish its attempt.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| How to recognize a late command | Its clock is over one lease old. Nothing expires sooner | Stored request ids need their own expiry |
+| The attempt | The assignment's log index | A counter for each task starts again when its ID is reused |
+| The switch | A job command after finalization. Before it, `Apply` treats the new forms as malformed, as the previous release does | `RequireAppVersion` uses a number that belongs to the embedding program, and would not wait for finalization |
+| How the Go client learns the clock | From replies, or one read for all waiting commands of an idle group | Sending a guess commits a first burst twice. Extrapolating can pass the real clock, which keeps a duplicate valid for longer |
+| HTTP | Query parameters, which the previous release ignores | It refuses unknown JSON fields, and a submit's body is the spec |
+
+The client may send a refused command again because all its earlier attempts shared one sequence number of a session.
