@@ -3,6 +3,7 @@ package pebblestore_test
 import (
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 func TestCloseRepairsTheDeletedTablesOfEarlierRuns(t *testing.T) {
@@ -48,18 +50,66 @@ func TestIdleDatabaseRepairsADeletedTable(t *testing.T) {
 }
 
 // The virtual clock does not advance before the kill. See journal/bug-deleted-pebble-table.md.
-func TestStateSurvivesAKillDirectlyAfterTheDeletionOfATable(t *testing.T) {
-	knownissue.ExpectFailure(t, "the applied index is 0 after a restart, expected 3", func(t *testing.T) {
-		runInBubble(t, func(t *testing.T) {
-			memory := pebblevfs.NewCrashableMem()
-			runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
-			runSession(t, memory, func(database *pebblestore.Database) {
-				index := checkPrefix(t, database, 1)
-				synctest.Wait()
-				removeDatabaseFiles(t, memory, ".sst")
-				expectStoredIndex(t, cloneAllData(memory), index)
-			})
+func TestKillDirectlyAfterTheDeletionOfATableKeepsTheOtherTables(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		memory := writeSessions(t)
+		runSession(t, memory, func(*pebblestore.Database) {
+			synctest.Wait()
+			paths := listPaths(t, memory, "database", ".sst")
+			removeDatabaseFiles(t, memory, memory.PathBase(paths[len(paths)-1]))
+			killed := cloneAllData(memory)
+			expectStoredIndex(t, killed, 0)
+			checkQuarantinedTables(t, killed, len(paths)-1)
 		})
+	})
+}
+
+// tableLosingDisk has lost its oldest table at the next start of a host in losingHosts.
+type tableLosingDisk struct {
+	pebbleDisk
+	t           *testing.T
+	losingHosts map[termraft.HostID]bool
+}
+
+func (d tableLosingDisk) OpenDatabase(host termraft.HostID) (termrafttest.Database[*pebblestore.Store], error) {
+	if d.losingHosts[host] {
+		delete(d.losingHosts, host)
+		paths := listPaths(d.t, d.fs, "database", ".sst")
+		require.NoError(d.t, d.fs.Remove(paths[len(paths)-1]))
+		defer checkQuarantinedTables(d.t, d.fs, len(paths)-1)
+	}
+	return d.pebbleDisk.OpenDatabase(host)
+}
+
+func (d tableLosingDisk) CloneAfterPowerLoss(random *rand.Rand) termrafttest.DatabaseDisk[*pebblestore.Store] {
+	d.pebbleDisk = d.pebbleDisk.CloneAfterPowerLoss(random).(pebbleDisk)
+	return d
+}
+
+func TestPeersRefillADatabaseThatHasLostATable(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		losingHosts := map[termraft.HostID]bool{}
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[*pebblestore.Store]{
+			Seed: 1,
+			NewDatabaseDisk: func() termrafttest.DatabaseDisk[*pebblestore.Store] {
+				return tableLosingDisk{pebbleDisk{pebblevfs.NewCrashableMem()}, t, losingHosts}
+			},
+			ConfigureHost: func(config *termraft.Config) { config.SnapshotLogBytes = 1 },
+		})
+		commands := []string{"first", "second"}
+		for _, command := range commands {
+			cluster.Propose(1, []byte(command))
+			time.Sleep(10 * time.Second)
+			cluster.RestartHost(2) // Pebble writes its log to a table
+		}
+		time.Sleep(10 * time.Second)
+		cluster.CrashHost(2)
+		losingHosts[2] = true
+		cluster.StartHost(2)
+		cluster.WaitForReplicas(1)
+		if keyCount, err := countKeys(cluster.GetStateMachine(2, 1)); err != nil || keyCount != uint64(len(commands)) {
+			t.Errorf("host 2 has %d keys (%v), expected %d", keyCount, err, len(commands))
+		}
 	})
 }
 
