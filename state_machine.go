@@ -31,6 +31,7 @@ type BatchApplier interface {
 // of another group or cluster is left untouched, and halts the replica.
 type PersistentStateMachine interface {
 	DatabaseLabeler
+	HistoryTagger
 	// LoadAppliedIndex returns the index of the last entry in the database. It is the first call of every run, and the
 	// host resumes after that index. Zero means that the database is empty, so one that a Restore has left unfinished
 	// must return another value, best math.MaxUint64. An error halts this replica.
@@ -53,9 +54,9 @@ type DatabaseLabeler interface {
 	StoreLabel(label string) error
 }
 
-// HistoryTagger is an optional interface of a [PersistentStateMachine]. Copies of a cluster, such as a drill, can have the
-// same labels and indexes. A tag identifies the entries themselves, so the host restores the database of another copy
-// instead of resuming it.
+// HistoryTagger is the part of a [PersistentStateMachine] that says which entries it has applied. Copies of a cluster, such
+// as a drill, can have the same labels and indexes. A tag identifies the entries themselves, so the host restores the
+// database of another copy instead of resuming it. A database that applies an entry without storing its tag halts the replica.
 type HistoryTagger interface {
 	// SetHistoryTag sets the tag that later calls of Apply, ApplyBatch and Restore store atomically with the applied
 	// index, outside the state that Snapshot and HashState cover. The tag has up to 30 arbitrary bytes.
@@ -95,15 +96,19 @@ func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
 	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data})
 }
 
-// checkExtensions refuses a database without a label. It would otherwise run as a plain state machine, and get the
-// entries that it already holds again.
+// checkExtensions refuses a database without a label or a tag. It would otherwise run as a plain state machine, and get
+// the entries that it already holds again.
 func checkExtensions(machine StateMachine) error {
 	_, hasDatabase := machine.(apply.Database)
-	if _, isPersistent := machine.(PersistentStateMachine); hasDatabase && !isPersistent {
-		return fmt.Errorf("GroupConfig.StateMachine, of type %T, has LoadAppliedIndex and SyncState, but lacks "+
-			"LoadLabel or StoreLabel, which a PersistentStateMachine needs too", machine)
+	if _, isPersistent := machine.(PersistentStateMachine); isPersistent || !hasDatabase {
+		return nil
 	}
-	return nil
+	missingMethods := "LoadLabel or StoreLabel"
+	if _, hasLabel := machine.(DatabaseLabeler); hasLabel {
+		missingMethods = "SetHistoryTag or LoadHistoryTag of HistoryTagger"
+	}
+	return fmt.Errorf("GroupConfig.StateMachine, of type %T, has LoadAppliedIndex and SyncState, but lacks %s, "+
+		"which a PersistentStateMachine needs too", machine, missingMethods)
 }
 
 // findExtensions returns the optional interfaces that machine implements.
@@ -112,8 +117,7 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 		extensions.BatchApplier = batchAdapter{applier}
 	}
 	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
-		extensions.Database, extensions.Labeler = database, database
-		extensions.Tagger, _ = machine.(HistoryTagger)
+		extensions.Database, extensions.Labeler, extensions.Tagger = database, database, database
 	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions

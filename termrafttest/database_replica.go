@@ -73,6 +73,20 @@ func (r *databaseReplica[M]) StoreLabel(label string) error {
 	return r.persistent.StoreLabel(label)
 }
 
+// SetHistoryTag implements termraft.HistoryTagger.
+func (r *databaseReplica[M]) SetHistoryTag(tag string) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	r.persistent.SetHistoryTag(tag)
+}
+
+// LoadHistoryTag implements termraft.HistoryTagger.
+func (r *databaseReplica[M]) LoadHistoryTag() (string, error) {
+	r.lock <- struct{}{}
+	defer r.releaseLock()
+	return r.persistent.LoadHistoryTag()
+}
+
 // SyncState implements termraft.PersistentStateMachine.
 func (r *databaseReplica[M]) SyncState() (uint64, error) {
 	r.lock <- struct{}{}

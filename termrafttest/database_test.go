@@ -20,6 +20,7 @@ import (
 type fileContent struct {
 	Index, Total uint64
 	Label        string `json:",omitempty"`
+	Tag          []byte `json:",omitempty"`
 }
 
 // fileCounter keeps its state in one file, which it replaces in SyncState. It may have one defect.
@@ -28,6 +29,7 @@ type fileCounter struct {
 	disk         vfs.FS
 	path, defect string
 	restoreCount *atomic.Int32
+	nextTag      []byte
 }
 
 func (c *fileCounter) Apply(entry termraft.Entry) any {
@@ -41,7 +43,7 @@ func (c *fileCounter) Apply(entry termraft.Entry) any {
 	if c.defect == "dropped label" && string(entry.Data) == "drop" {
 		c.Label = ""
 	}
-	c.Index = entry.Index
+	c.Index, c.Tag = entry.Index, c.nextTag
 	c.Total += uint64(len(entry.Data))
 	return c.Total
 }
@@ -52,6 +54,7 @@ func (c *fileCounter) Snapshot() (io.WriterTo, error) {
 
 func (c *fileCounter) Restore(reader io.Reader) error {
 	c.restoreCount.Add(1)
+	c.Tag = c.nextTag
 	_, err := fmt.Fscan(reader, &c.Index, &c.Total)
 	return err
 }
@@ -63,7 +66,9 @@ func (c *fileCounter) LoadAppliedIndex() (uint64, error) {
 	return c.Index, nil
 }
 
-func (c *fileCounter) LoadLabel() (string, error) { return c.Label, nil }
+func (c *fileCounter) SetHistoryTag(tag string)        { c.nextTag = []byte(tag) }
+func (c *fileCounter) LoadHistoryTag() (string, error) { return string(c.Tag), nil }
+func (c *fileCounter) LoadLabel() (string, error)      { return c.Label, nil }
 
 func (c *fileCounter) StoreLabel(label string) error {
 	c.Label = label

@@ -44,18 +44,22 @@ func TestMain(m *testing.M) {
 // generatedState stands for a database of -group-mib. It stores only its index, and generates the rest from the group's
 // id. Restore compares every byte.
 type generatedState struct {
-	group        termraft.GroupID
-	appliedIndex atomic.Uint64
-	label        string
+	group              termraft.GroupID
+	appliedIndex       atomic.Uint64
+	label              string
+	nextTag, storedTag string
 }
 
 func (s *generatedState) Apply(entry termraft.Entry) any {
 	s.appliedIndex.Store(entry.Index)
+	s.storedTag = s.nextTag
 	return nil
 }
 
 func (s *generatedState) LoadAppliedIndex() (uint64, error) { return s.appliedIndex.Load(), nil }
 func (s *generatedState) SyncState() (uint64, error)        { return s.appliedIndex.Load(), nil }
+func (s *generatedState) SetHistoryTag(tag string)          { s.nextTag = tag }
+func (s *generatedState) LoadHistoryTag() (string, error)   { return s.storedTag, nil }
 func (s *generatedState) LoadLabel() (string, error)        { return s.label, nil }
 
 func (s *generatedState) StoreLabel(label string) error {
@@ -73,6 +77,7 @@ func (s *generatedState) Snapshot() (io.WriterTo, error) {
 }
 
 func (s *generatedState) Restore(reader io.Reader) error {
+	s.storedTag = s.nextTag
 	var index uint64
 	err := binary.Read(reader, binary.LittleEndian, &index)
 	content := s.openContent()

@@ -33,7 +33,7 @@ func (m *Machine) readDatabase() (index uint64, stored label, err error) {
 func (m *Machine) loadDatabase(work *task.LoadDatabase) {
 	index, stored, err := m.readDatabase()
 	if err == nil && index != 0 { // an empty database fits every log
-		err = m.loadTag(work)
+		err = m.loadTag(work, index, stored)
 	}
 	if err != nil {
 		m.halt(err)

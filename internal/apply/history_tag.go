@@ -23,22 +23,23 @@ func encodeTag(start wire.TermStart) string {
 }
 
 func decodeTag(tag string) (start wire.TermStart, err error) {
-	if tag == "" {
-		return start, nil
-	}
 	decoder := wire.NewDecoder([]byte(tag))
 	start.Position.Term, start.Position.Index, start.ID = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	return start, decoder.Err()
 }
 
 // loadTag also reads the id that this log has at the tag's position, since the loop learns that only during the replay.
-func (m *Machine) loadTag(work *task.LoadDatabase) error {
+func (m *Machine) loadTag(work *task.LoadDatabase, appliedIndex uint64, stored label) error {
 	if m.Tagger == nil {
 		return nil
 	}
 	tag, err := guard.CallForValue(m.Tagger.LoadHistoryTag)
-	if err == nil {
+	if err == nil && tag != "" {
+		work.TaggedIndex, work.StoresTags = appliedIndex, true
 		work.Tag, err = decodeTag(tag)
+	} else if err == nil && appliedIndex <= stored.taggedIndex {
+		work.TaggedIndex = stored.taggedIndex
+		work.Tag, err = decodeTag(stored.tag)
 	}
 	if err != nil {
 		return fmt.Errorf("HistoryTagger.LoadHistoryTag: %w", err)
@@ -50,6 +51,42 @@ func (m *Machine) loadTag(work *task.LoadDatabase) error {
 		}
 	}
 	return m.setTag(work.Tag)
+}
+
+// tagDatabase posts work only if it has found out whether the database is tagged.
+func (m *Machine) tagDatabase(work *task.TagDatabase) {
+	if m.Tagger == nil || m.haltErr != nil || m.commandIndex == 0 {
+		return
+	}
+	tag, err := guard.CallForValue(m.Tagger.LoadHistoryTag)
+	work.StoresTags = tag != ""
+	switch {
+	case err != nil:
+		m.halt(fmt.Errorf("HistoryTagger.LoadHistoryTag: %w", err))
+	case !work.StoresTags && m.commandIndex > work.InitialIndex:
+		m.halt(fmt.Errorf("HistoryTagger.LoadHistoryTag returns no tag after entry %d; store the tag with the applied index", m.commandIndex))
+		m.Sink.PostCompletion(work) // so that the corrected program may resume the database
+	case m.makeTagDurable(work.StoresTags) == nil:
+		work.IsTagged = true
+		m.Sink.PostCompletion(work)
+	}
+}
+
+// makeTagDurable puts the current tag into the label, unless the database has synced its own. A database stores a tag only
+// with an entry, and an idle group may never get one. It halts the machine after an error.
+func (m *Machine) makeTagDurable(storesTags bool) error {
+	if storesTags {
+		if durableIndex, err := m.syncDatabase(); err != nil || durableIndex >= m.commandIndex {
+			return err
+		}
+	}
+	stored, err := m.loadLabel()
+	if err != nil {
+		m.halt(err)
+		return err
+	}
+	stored.tag, stored.taggedIndex = encodeTag(m.termStart), m.Group.AppliedIndex.Load()
+	return m.writeLabel(stored)
 }
 
 func (m *Machine) setTag(start wire.TermStart) error {

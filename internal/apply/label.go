@@ -25,12 +25,20 @@ type Histories interface {
 }
 
 // label is stored as the owner, lineageSeparator and the decimal lineage, and then, unless historyID is zero,
-// historySeparator and the decimal historyID. Databases store it, so the format must not change.
-type label struct{ lineage, historyID uint64 }
+// historySeparator and the decimal historyID. Unless taggedIndex is zero, tagSeparator and tagFormat follow. Databases
+// store it, so the format must not change.
+type label struct {
+	lineage, historyID uint64
+	// tag is that of the entry at taggedIndex. It stands for the missing tag of a database up to that index.
+	taggedIndex uint64
+	tag         string
+}
 
 const (
 	lineageSeparator = ", lineage "
 	historySeparator = ", history "
+	tagSeparator     = ", tag "
+	tagFormat        = "%x at index %d"
 )
 
 func (m *Machine) formatOwner() string {
@@ -46,9 +54,24 @@ func (m *Machine) storeLabel(lineage uint64) error {
 	if m.Histories != nil {
 		expected.historyID = m.Histories.GetHistoryID()
 	}
-	text := m.formatOwner() + lineageSeparator + strconv.FormatUint(lineage, 10)
+	if m.resumeIndex > 1 { // the database has kept its state, to which a tag in the label still belongs
+		stored, err := m.loadLabel()
+		if err != nil {
+			m.halt(err)
+			return err
+		}
+		expected.tag, expected.taggedIndex = stored.tag, stored.taggedIndex
+	}
+	return m.writeLabel(expected)
+}
+
+func (m *Machine) writeLabel(expected label) error {
+	text := m.formatOwner() + lineageSeparator + strconv.FormatUint(expected.lineage, 10)
 	if expected.historyID != 0 {
 		text += historySeparator + strconv.FormatUint(expected.historyID, 10)
+	}
+	if expected.taggedIndex != 0 {
+		text += tagSeparator + fmt.Sprintf(tagFormat, expected.tag, expected.taggedIndex)
 	}
 	if err := guard.Call(func() error { return m.Labeler.StoreLabel(text) }); err != nil {
 		m.halt(fmt.Errorf("DatabaseLabeler.StoreLabel: %w", err))
@@ -94,9 +117,13 @@ func (m *Machine) loadLabel() (stored label, err error) {
 		m.ownerErr = fmt.Errorf("the database belongs to %s, expected %s", text, m.formatOwner())
 		return label{}, fmt.Errorf("%w; restart with the right database or an empty one", m.ownerErr)
 	}
+	numbers, tag, hasTag := strings.Cut(numbers, tagSeparator)
 	lineage, historyID, hasHistory := strings.Cut(numbers, historySeparator)
 	if stored.lineage, err = strconv.ParseUint(lineage, 10, 64); err == nil && hasHistory {
 		stored.historyID, err = strconv.ParseUint(historyID, 10, 64)
+	}
+	if err == nil && hasTag {
+		_, err = fmt.Sscanf(tag, tagFormat, &stored.tag, &stored.taggedIndex)
 	}
 	return stored, err
 }

@@ -128,6 +128,8 @@ func (m *Machine) runWork(work task.Completion) {
 		if m.storeLabel(work.Lineage) == nil {
 			m.Sink.PostCompletion(work)
 		}
+	case *task.TagDatabase:
+		m.tagDatabase(work)
 	case *task.OpenDatabaseView:
 		m.openDatabaseView(work)
 	}

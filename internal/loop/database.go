@@ -21,6 +21,7 @@ type database struct {
 	lineage    uint64
 	history    task.HistoryMatch
 	isLabeling bool
+	tag        databaseTag
 	// replacedLineage is that of Config.ReplacedLineages, or zero.
 	replacedLineage uint64
 	// replicatedIndex is the last index that every member is known to have stored.
@@ -50,17 +51,9 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
 		r.raft.SetDatabaseLimit(min(r.raft.GetDatabaseLimit(), work.LastIndex))
 	}
-	if r.isDatabaseOfLog() && r.contradictsTag(work) {
-		r.machine.database.history = task.HistoryForeign
-	}
+	r.checkLoadedTag(work)
 	r.recordDatabaseLoss()
 	l.markDirty(r)
-}
-
-// contradictsTag reports whether the database has applied entries of another copy of the cluster.
-func (r *replica) contradictsTag(work *task.LoadDatabase) bool {
-	return work.Tag.Position.Term != 0 && (r.raft.ContradictsState(work.Tag, work.AppliedIndex) ||
-		work.LoggedStart.ID != 0 && work.LoggedStart != work.Tag)
 }
 
 // canResumeDatabase reports whether the database holds a state of this log that includes the stored snapshot's.
@@ -119,6 +112,7 @@ func (r *replica) invalidateState() {
 	r.snapshots.isSaveObsolete = true
 	r.machine.database.isLoaded = true
 	r.machine.database.index = invalidDatabaseIndex
+	r.machine.database.tag = databaseTag{}
 	r.raft.SetDatabaseLimit(0)
 }
 
@@ -161,6 +155,7 @@ func (r *replica) awaitsWrite() bool {
 
 func (l *Loop) maintainDatabase(r *replica) {
 	d := &r.machine.database
+	l.tagDatabase(r)
 	if !r.raft.IsLeader() {
 		return
 	}

@@ -45,6 +45,9 @@ func (r *replica) newMissingStateError() error {
 	switch commandIndex := r.raft.GetSnapshot().GetCommandIndex(); {
 	case !r.applier.hasDatabase:
 		return errors.New("the state is in a database, but the state machine is no PersistentStateMachine" + remedy)
+	case r.machine.database.tag.isMissing:
+		return fmt.Errorf("the database has applied index %d and no history tag, but this replica's own database has one%s; "+
+			"keep the database, and restart with the replica's own", index, remedy)
 	case r.machine.database.history == task.HistoryForeign:
 		return fmt.Errorf("the database has applied index %d, and is from another copy of this cluster%s", index, remedy)
 	case index < commandIndex && r.isDatabaseOfLog():

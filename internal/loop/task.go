@@ -36,6 +36,8 @@ func (event Completed) handle(l *Loop) {
 		l.handleDatabaseLoaded(completion)
 	case *task.LabelDatabase:
 		l.handleDatabaseLabeled(completion)
+	case *task.TagDatabase:
+		l.handleDatabaseTagged(completion)
 	case task.StateHashed:
 		l.handleStateHashed(completion)
 	case task.Halted:

@@ -35,3 +35,9 @@ func (r *Replica) ContradictsState(start wire.TermStart, appliedIndex uint64) bo
 			known.Position.Term > last.Term && known.Position.Index <= last.Index
 	})
 }
+
+// SetDatabaseTagged sets wire.HardState.DatabaseTagged.
+func (r *Replica) SetDatabaseTagged(isTagged bool) {
+	r.stateDirty = r.stateDirty || r.state.DatabaseTagged != isTagged
+	r.state.DatabaseTagged = isTagged
+}

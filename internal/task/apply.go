@@ -49,6 +49,10 @@ type LoadDatabase struct {
 	// Tag is the term start that the database has stored with its index, and LoggedStart the one that the durable log has
 	// at that position. Each may be zero.
 	Tag, LoggedStart wire.TermStart
+	// TaggedIndex is the index that Tag belongs to, at least AppliedIndex, or zero if the database has no tag.
+	TaggedIndex uint64
+	// StoresTags says that Tag is from the database itself, and not from its label.
+	StoresTags bool
 }
 
 // HistoryMatch relates the history id in a database's label to the host's.
@@ -68,6 +72,17 @@ type LabelDatabase struct {
 }
 
 func (*LabelDatabase) isCompletion() {}
+
+// TagDatabase makes sure that a power loss leaves a database with a history tag. After an error, Halted is posted first.
+type TagDatabase struct {
+	Group *Group
+	// InitialIndex is that of the last command at the database's load or restore. The worker leaves it alone.
+	InitialIndex uint64
+	// IsTagged says that the tag is durable. StoresTags says that the database itself, and not only its label, has one.
+	IsTagged, StoresTags bool
+}
+
+func (*TagDatabase) isCompletion() {}
 
 // ErrDatabaseBehind is the result of a SaveSnapshot for a checkpoint whose commands the database has yet to sync.
 var ErrDatabaseBehind = errors.New("the database has not synced the commands of the checkpoint")

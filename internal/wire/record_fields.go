@@ -5,6 +5,7 @@ package wire
 
 func (s *HardState) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Required(1), &s.Retention)
+	c.VisitBool(Ignorable(2), &s.DatabaseTagged)
 }
 
 // HasFields reports whether the encoding of s has a tagged field.

@@ -25,6 +25,8 @@ type HardState struct {
 	HasReaders bool
 	// DatabaseLost records that the last run found a database that does not continue the checkpoint.
 	DatabaseLost bool
+	// DatabaseTagged records that the database durably has a history tag, so that one without a tag is another database.
+	DatabaseTagged bool
 	// DatabaseLimit is the highest applied index with which a state machine's own database holds a state of this log.
 	DatabaseLimit uint64
 	Retention     Retention

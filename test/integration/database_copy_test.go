@@ -29,6 +29,7 @@ type commandDatabaseSnapshot struct {
 
 func (d *commandDatabase) Apply(entry termraft.Entry) any {
 	d.appliedIndex.Store(entry.Index)
+	d.storeTag()
 	return d.commandList.Apply(entry)
 }
 
@@ -47,6 +48,7 @@ func (d *commandDatabase) Restore(reader io.Reader) error {
 	defer d.mutex.Unlock()
 	d.commands = snapshot.Commands
 	d.appliedIndex.Store(snapshot.AppliedIndex)
+	d.storeTag()
 	d.restoreCount.Add(1)
 	return err
 }

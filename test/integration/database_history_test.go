@@ -1,38 +1,17 @@
 package termraft_test
 
 import (
+	"errors"
 	"fmt"
-	"io"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
-// taggedDatabase is a commandDatabase that implements termraft.HistoryTagger.
-type taggedDatabase struct {
-	*commandDatabase
-	nextTag, storedTag string
-}
-
-func (d *taggedDatabase) SetHistoryTag(tag string)        { d.nextTag = tag }
-func (d *taggedDatabase) LoadHistoryTag() (string, error) { return d.storedTag, nil }
-
-func (d *taggedDatabase) Apply(entry termraft.Entry) any {
-	d.storedTag = d.nextTag
-	return d.commandDatabase.Apply(entry)
-}
-
-func (d *taggedDatabase) Restore(reader io.Reader) error {
-	d.storedTag = d.nextTag
-	return d.commandDatabase.Restore(reader)
-}
-
-func (d *taggedDatabase) cloneTagged() *taggedDatabase {
-	return &taggedDatabase{commandDatabase: d.cloneDatabase(), storedTag: d.storedTag}
-}
-
-func (c *directoryCluster) startTaggedGroups(databases []*taggedDatabase) {
+func (c *directoryCluster) startTaggedGroups(databases []*commandDatabase) {
 	for i, host := range c.hostIDs {
 		group, err := c.hosts[host].StartGroup(termraft.GroupConfig{ID: databaseGroup, InitialVoters: c.hostIDs, StateMachine: databases[i]})
 		c.checkError(err)
@@ -41,7 +20,7 @@ func (c *directoryCluster) startTaggedGroups(databases []*taggedDatabase) {
 }
 
 // runTagged starts all hosts, commits commands, and stops the hosts again.
-func (c *directoryCluster) runTagged(databases []*taggedDatabase, commands ...string) {
+func (c *directoryCluster) runTagged(databases []*commandDatabase, commands ...string) {
 	c.startHosts(c.hostIDs...)
 	c.startTaggedGroups(databases)
 	c.waitForVoters(c.hostIDs...)
@@ -54,22 +33,22 @@ func (c *directoryCluster) runTagged(databases []*taggedDatabase, commands ...st
 
 // runDrill returns the databases of c, and that of host 1 in a copy of c. Both have committed one command since the
 // copy, and c also laterCommands. All have the same label, as if the copy had run at the same addresses.
-func (c *directoryCluster) runDrill(laterCommands ...string) (databases []*taggedDatabase, foreign *taggedDatabase) {
-	var copies []*taggedDatabase
+func (c *directoryCluster) runDrill(laterCommands ...string) (databases []*commandDatabase, foreign *commandDatabase) {
+	var copies []*commandDatabase
 	c.stopAllHosts()
 	for range c.hostIDs {
-		databases = append(databases, &taggedDatabase{commandDatabase: &commandDatabase{}})
+		databases = append(databases, &commandDatabase{})
 	}
 	c.runTagged(databases, "first")
 	drill := c.copyCluster()
 	for i, host := range c.hostIDs {
-		copies = append(copies, databases[i].cloneTagged())
+		copies = append(copies, databases[i].cloneDatabase())
 		drill.addresses[host] = fmt.Sprintf("drill%d.invalid:1", host)
 	}
 	drill.runTagged(copies, "drill")
 	c.runTagged(databases, append([]string{"second"}, laterCommands...)...)
 	copies[0].label = databases[0].label
-	return databases, copies[0].cloneTagged()
+	return databases, copies[0].cloneDatabase()
 }
 
 func TestDatabaseOfACopyWithTheSameLabelIsRestored(t *testing.T) {
@@ -77,7 +56,7 @@ func TestDatabaseOfACopyWithTheSameLabelIsRestored(t *testing.T) {
 		func(t *testing.T, laterCommands []string) {
 			runDeployment(t, 3, nil, func(c *directoryCluster) {
 				databases, foreign := c.runDrill(laterCommands...)
-				databases[0], databases[1] = foreign, databases[2].cloneTagged()
+				databases[0], databases[1] = foreign, databases[2].cloneDatabase()
 				c.runTagged(databases)
 				c.runTagged(databases)
 				for i, expectedCount := range []int32{1, 0, 0} {
@@ -96,15 +75,85 @@ func TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn(t *testing.T) {
 			for range 10 { // more terms follow the last command than a replica otherwise remembers
 				c.runTagged(databases)
 			}
-			c.startHosts(1)
-			c.startTaggedGroups([]*taggedDatabase{foreign})
-			time.Sleep(recoveryBound)
-			group := c.getGroup(1, databaseGroup)
-			expectTrue(t, group.ReadBarrier(c.newContext()) != nil, "the replica serves %q", foreign.getCommands())
-			expectMessage(t, group.Status().Err, "another copy of this cluster")
-			c.stopAllHosts()
+			c.expectRefusedDatabase(foreign, "another copy of this cluster")
 			c.runTagged(databases, "third")
 			expectEqual(t, "commands", fmt.Sprint(databases[0].getCommands()), "[first second third]")
 		})
+	})
+}
+
+// An earlier release has run the drill.
+func TestUntaggedDatabaseOfACopyWithTheSameLabelIsRestored(t *testing.T) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		databases, foreign := c.runDrill()
+		databases[0], foreign.storedTag = foreign, ""
+		c.runTagged(databases)
+		expectEqual(c.T, "commands", fmt.Sprint(foreign.getCommands()), "[first second]")
+	})
+}
+
+// removeTags gives the stopped host 1 the log and the database that a release without tags would have left.
+func (c *directoryCluster) removeTags(database *commandDatabase) {
+	log, stored, err := wal.Open(wal.Options{FS: c.disks[1], Directory: c.getDataDir(1), Random: rand.New(rand.NewPCG(1, 1))})
+	c.checkError(err)
+	var batch wal.Batch
+	for _, group := range stored.Groups {
+		group.HardState.DatabaseTagged = false
+		batch.PutHardState(group.ID, group.HardState)
+	}
+	c.checkError(errors.Join(log.Write(&batch), log.Close()))
+	database.storedTag = ""
+}
+
+// expectRefusedDatabase runs the sole voter with database, which must serve nothing and keep its commands.
+func (c *directoryCluster) expectRefusedDatabase(database *commandDatabase, expectedMessage string) {
+	c.Helper()
+	commands := fmt.Sprint(database.getCommands())
+	c.startHosts(1)
+	c.startTaggedGroups([]*commandDatabase{database})
+	time.Sleep(recoveryBound)
+	group := c.getGroup(1, databaseGroup)
+	expectTrue(c.T, group.ReadBarrier(c.newContext()) != nil, "the replica serves %s", commands)
+	expectMessage(c.T, group.Status().Err, expectedMessage)
+	c.stopAllHosts()
+	expectEqual(c.T, "commands of the refused database", fmt.Sprint(database.getCommands()), commands)
+}
+
+func TestIdleDatabaseOfAnEarlierReleaseIsTaggedAtItsFirstStart(t *testing.T) {
+	runVariants(t, map[string]int{"whole log": 0, "compacted log": 1}, func(t *testing.T, snapshotLogBytes int) {
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = snapshotLogBytes }
+			databases, foreign := c.runDrill()
+			c.removeTags(databases[0])
+			foreign.storedTag = ""
+			c.runTagged(databases)
+			c.expectRefusedDatabase(foreign, "no history tag")
+			c.runTagged(databases)
+			c.runTagged(databases, "third")
+			expectEqual(t, "commands", fmt.Sprint(databases[0].getCommands()), "[first second third]")
+			expectEqual(t, "restore count", databases[0].restoreCount.Load(), 0)
+		})
+	})
+}
+
+type tagDiscardingDatabase struct{ *commandDatabase }
+
+func (tagDiscardingDatabase) SetHistoryTag(string) {}
+
+func TestDatabaseThatStoresNoTagHaltsAndIsResumedByTheCorrectedProgram(t *testing.T) {
+	runDeployment(t, 1, nil, func(c *directoryCluster) {
+		databases, _ := c.runDrill()
+		databases[0].nextTag = ""
+		c.removeTags(databases[0])
+		c.startHosts(1)
+		group, err := c.hosts[1].StartGroup(termraft.GroupConfig{ID: databaseGroup, StateMachine: tagDiscardingDatabase{databases[0]}})
+		c.checkError(err)
+		time.Sleep(recoveryBound)
+		c.commitCommand(1, databaseGroup, "third")
+		time.Sleep(recoveryBound)
+		expectMessage(c.T, group.Status().Err, "LoadHistoryTag returns no tag")
+		c.stopAllHosts()
+		c.runTagged(databases, "fourth")
+		expectEqual(c.T, "commands", fmt.Sprint(databases[0].getCommands()), "[first second third fourth]")
 	})
 }

@@ -211,7 +211,16 @@ type unlabeledDatabase struct{ termraft.StateMachine }
 func (unlabeledDatabase) LoadAppliedIndex() (uint64, error) { return 0, nil }
 func (unlabeledDatabase) SyncState() (uint64, error)        { return 0, nil }
 
-type labelDiscardingDatabase struct{ unlabeledDatabase }
+// untaggedDatabase has only those that it needed before tags were required.
+type untaggedDatabase struct {
+	unlabeledDatabase
+	termraft.DatabaseLabeler
+}
+
+type labelDiscardingDatabase struct {
+	unlabeledDatabase
+	termraft.HistoryTagger
+}
 
 func (labelDiscardingDatabase) LoadLabel() (string, error) { return "", nil }
 func (labelDiscardingDatabase) StoreLabel(string) error    { return nil }
@@ -223,7 +232,11 @@ func TestDatabaseThatStoresNoLabelIsRefused(t *testing.T) {
 		_, err := c.GetHost(1).StartGroup(config)
 		expectMessage(t, err, "lacks LoadLabel or StoreLabel")
 
-		config.StateMachine = labelDiscardingDatabase{database}
+		config.StateMachine = untaggedDatabase{database, &labelStore{}}
+		_, err = c.GetHost(1).StartGroup(config)
+		expectMessage(t, err, "lacks SetHistoryTag or LoadHistoryTag")
+
+		config.StateMachine = labelDiscardingDatabase{database, &labelStore{}}
 		_, err = c.GetHost(1).StartGroup(config)
 		requireNoError(t, err)
 		c.waitForError(1, databaseGroup, termraft.ErrHalted)

@@ -289,6 +289,7 @@ type persistentList struct {
 }
 
 func (l persistentList) Apply(entry termraft.Entry) any {
+	l.storeTag()
 	entry.Data = fmt.Append(nil, entry.Index)
 	return l.commandList.Apply(entry)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,13 +25,28 @@ type databaseMachine struct {
 	labelStore
 }
 
-type labelStore struct{ label string }
+// labelStore holds a database's label and history tag. Its owner calls storeTag in Apply and Restore.
+type labelStore struct{ label, nextTag, storedTag string }
+
+func (s *labelStore) SetHistoryTag(tag string)        { s.nextTag = tag }
+func (s *labelStore) LoadHistoryTag() (string, error) { return s.storedTag, nil }
+func (s *labelStore) storeTag()                       { s.storedTag = s.nextTag }
 
 func (s *labelStore) LoadLabel() (string, error) { return s.label, nil }
 
 func (s *labelStore) StoreLabel(label string) error {
 	s.label = label
 	return nil
+}
+
+func (m *databaseMachine) Apply(entry termraft.Entry) any {
+	m.storeTag()
+	return m.machine.Apply(entry)
+}
+
+func (m *databaseMachine) Restore(reader io.Reader) error {
+	m.storeTag()
+	return m.machine.Restore(reader)
 }
 
 func (m *databaseMachine) LoadAppliedIndex() (uint64, error) { return m.getState().LastIndex, nil }

@@ -1,11 +1,9 @@
 package termraft_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
@@ -63,24 +61,5 @@ func TestVoterCatchesUpAfterTheLeadersObjectorHasCrashed(t *testing.T) {
 		time.Sleep(electionTimeout)
 		expectEqual(t, "state of host 3", receiver.getState(), machines[1].getState())
 		expectEqual(t, "snapshots received", c.GetHost(3).Stats().SnapshotsReceived, snapshotCount)
-	})
-}
-
-func TestUntaggedDatabaseOfACopyWithTheSameLabelIsRestored(t *testing.T) {
-	knownissue.ExpectFailure(t, "[first drill", func(t *testing.T) {
-		runDeployment(t, 3, nil, func(c *directoryCluster) {
-			databases, foreign := c.runDrill()
-			databases[0] = foreign
-			c.startHosts(c.hostIDs...)
-			for i, host := range c.hostIDs {
-				untagged := databases[i].commandDatabase
-				group, err := c.hosts[host].StartGroup(termraft.GroupConfig{ID: databaseGroup, InitialVoters: c.hostIDs, StateMachine: untagged})
-				c.checkError(err)
-				c.machines[group] = &untagged.commandList
-			}
-			time.Sleep(20 * electionTimeout)
-			c.stopAllHosts()
-			expectEqual(t, "commands", fmt.Sprint(foreign.getCommands()), "[first second]")
-		})
 	})
 }

@@ -66,6 +66,8 @@ type machine struct {
 	shouldPanic, shouldDiverge atomic.Bool
 	// isRetired says that Apply has panicked or the replica has stopped, so that no method may be called again.
 	isRetired atomic.Bool
+	// nextTag is the argument of SetHistoryTag, and tag belongs to state.
+	nextTag, tag storedTag
 
 	mutex sync.Mutex
 	state state
@@ -137,6 +139,7 @@ func (m *machine) applyEntry(entry termraft.Entry) (count uint64) {
 		m.isRetired.Store(true)
 		panic("injected Apply panic")
 	}
+	m.tag = m.nextTag
 	next, id := m.getState().addEntry(entry), getPayloadID(entry.Data)
 	if id == 0 {
 		m.reportDefect("Entry.Data fails its checksum")
@@ -164,6 +167,7 @@ func (m *machine) encodeSnapshot(s state) []byte {
 
 func (m *machine) Restore(reader io.Reader) error {
 	defer m.enterMethod()()
+	m.tag = m.nextTag
 	database{m}.writeState(state{Index: math.MaxUint64})
 	snapshot, err := io.ReadAll(reader)
 	if err != nil {

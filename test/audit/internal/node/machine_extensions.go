@@ -83,8 +83,20 @@ func (d database) getPath() string {
 	return filepath.Join(d.machine.node.DatabaseDirectory, fmt.Sprint(d.machine.groupID))
 }
 
+// storedTag is a history tag of a fixed size.
+type storedTag struct {
+	Length uint8
+	Bytes  [30]byte
+}
+
+// storedState is the content of a database's file.
+type storedState struct {
+	State state
+	Tag   storedTag
+}
+
 // readState returns what a crash would leave. The end of the process loses everything that writeState has not stored.
-func (d database) readState() (stored state, err error) {
+func (d database) readState() (stored storedState, err error) {
 	content, err := os.ReadFile(d.getPath())
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
 		return stored, nil
@@ -100,7 +112,7 @@ func (d database) writeState(next state) {
 	}
 	file, err := os.OpenFile(d.getPath(), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err == nil {
-		err = errors.Join(binary.Write(file, binary.LittleEndian, next), file.Close())
+		err = errors.Join(binary.Write(file, binary.LittleEndian, storedState{next, d.machine.tag}), file.Close())
 	}
 	if err != nil {
 		panic(err)
@@ -110,8 +122,9 @@ func (d database) writeState(next state) {
 func (d database) LoadAppliedIndex() (uint64, error) {
 	defer d.machine.enterMethod()()
 	stored, err := d.readState()
-	d.machine.publishState(record.Event{Kind: record.Load, Index: stored.Index, IsUnverified: true}, stored)
-	return stored.Index, err
+	d.machine.publishState(record.Event{Kind: record.Load, Index: stored.State.Index, IsUnverified: true}, stored.State)
+	d.machine.tag = stored.Tag
+	return stored.State.Index, err
 }
 
 // SyncState sometimes leaves the recent entries unsynced.
@@ -121,7 +134,16 @@ func (d database) SyncState() (uint64, error) {
 		d.writeState(d.machine.getState())
 	}
 	stored, err := d.readState()
-	return stored.Index, err
+	return stored.State.Index, err
+}
+
+func (d database) SetHistoryTag(tag string) {
+	next := &d.machine.nextTag
+	next.Length = uint8(copy(next.Bytes[:], tag))
+}
+
+func (d database) LoadHistoryTag() (string, error) {
+	return string(d.machine.tag.Bytes[:d.machine.tag.Length]), nil
 }
 
 func (d database) LoadLabel() (string, error) {
