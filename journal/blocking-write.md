@@ -30,3 +30,6 @@ and start callers on demand.
 **Wrong guess:** that it would help most at 240,000/s, where we found it. There it gained nothing: p99 was 193 and 143, against 124 and 150 before both changes.
 A saturated host has no idle core, and the writer then waited 1.6 ms for a processor after each write. At the highest rates on loopback that costs throughput,
 so a large write keeps its processor.
+
+**Go versions.** The runtime keeps the signatures of the two functions, but not their rules, and an embedder chooses the toolchain. So the file
+is built only up to Go 1.26, and a later version uses the ordinary call. Read `entersyscallblock` and `exitsyscall` before raising the build tag.

@@ -10,8 +10,7 @@
   Recovery takes an invalid last frame from its copy. It need not know whether the frame was torn or damaged: completing a torn write is correct too.
   A frame without a copy (above 1 MiB, staged, or short of space) syncs its seal instead, so its damage is reported.
 - **Limit.** A power loss followed by damage to the frame *and* to its copy, in another file, still looks like a torn write. A synced seal has
-  the same limit. A frame that is proved durable is not taken from its copy: its damage is reported, and a sole voter's `recover` loses the
-  damaged record although the copy is intact. Using the copy there has not been tried.
+  the same limit. A frame that is proved durable [is taken from its copy too](bug-sealed-frame-is-not-taken-from-its-copy.md).
 
 **Cost.** Frames of up to 1 MiB are written twice, with twice the syncs, and the file takes up to 3 MiB. Medians of three alternating
 runs of `BenchmarkWrite`, in µs, on ext4 on a heavily loaded machine:
@@ -42,4 +41,4 @@ A disk that is limited by its bandwidth, or that serializes syncs, gains nothing
 A retry overwrites the copy with bytes that differ only in those checksums, and such differences can cancel out in a CRC. Recovery verifies each record too.
 
 **Tests.** `TestOneOfThreeVotersRestoresItsDamagedLastFrameAfterAPowerLoss`, `TestSoleVoterRestoresItsDamagedLastFrameAfterAPowerLoss`,
-`TestDamageToTheLastFrameIsReportedAfterAKill`, `TestTruncatedExtensionOfASegmentIsReported`, and those in `wal/frame_copy_test.go`.
+`TestDamageToTheLastFrameIsRestoredOrReportedAfterAKill`, `TestTruncatedExtensionOfASegmentIsReported`, and those in `wal/frame_copy_test.go`.

@@ -21,11 +21,25 @@ as a sole voter. A checkpoint keeps the id of its last command's term. If a lead
 
 **Cost.** Up to 30 bytes in each batch, and one read of the log at each start.
 
-**What remains.** Another database must implement the interface. One that an earlier release has written last has no tag. If the
+**What remains.** Before the upgrade is finalized, a database without a tag is accepted. If the
 log has compacted that term's start without learning its id, as under an earlier release, only the term's number is compared, as far as it is known.
 
 **Tests.** `TestDatabaseOfACopyWithTheSameLabelIsRestored`, `TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn`. With tags added to
 its databases for one run, the simulator refused no correct database in 1,200 seeds.
 
-Without a tag or a hash, the host learns only a label and an index from the database, and both can equal the original's.
-Expected to fail: `TestUntaggedDatabaseOfACopyWithTheSameLabelIsRestored`.
+## The tag is required
+
+Without a tag, the host learns only a label and an index from the database, and both can equal the original's. So `HistoryTagger` is part of
+`PersistentStateMachine`, and the hard state records that the database has a tag. Only then is an untagged one refused.
+
+| Option | Result |
+|---|---|
+| Refuse every untagged database after the finalization | Rejected on paper. An idle group never stores a tag, so all its replicas would stop |
+| Set the flag when a tag is loaded | Rejected on paper. The tag may be unsynced, and a power loss would leave a correct database without it. The flag follows a `SyncState` |
+| A new method that stores a tag without an entry | Rejected on paper. It would break the databases that already have tags. The label carries that first tag instead |
+
+A program whose two methods are stubs would be refused on every replica at its next start. So the replica halts after the first entry that leaves
+no tag, and withdraws the flag. A crash between that entry and the withdrawal still leaves the database refused, and kept.
+
+**Tests.** `TestUntaggedDatabaseOfACopyWithTheSameLabelIsRestored`, `TestIdleDatabaseOfAnEarlierReleaseIsTaggedAtItsFirstStart`,
+`TestDatabaseThatStoresNoTagHaltsAndIsResumedByTheCorrectedProgram`.

@@ -13,5 +13,6 @@
   each change of it; one `Stat` for each sync.
 - **Limit.** A kill within a second of the deletion is like a deletion on a stopped host. If a table has no descriptor, or its copy does not fit,
   the sync fails. In these cases the next start quarantines the database, and the other replicas restore it.
-  `TestStateSurvivesAKillDirectlyAfterTheDeletionOfATable` is expected to fail. A shorter interval would only narrow that window.
+  The start then keeps the other tables (`TestKillDirectlyAfterTheDeletionOfATableKeepsTheOtherTables`), and peers refill the
+  database (`TestPeersRefillADatabaseThatHasLostATable`). A shorter interval would only narrow that window.
 - **Tests.** `TestSyncStateDetectsTheDeletionOfATable`, and `table_files_test.go`, which also syncs beside compactions.

@@ -34,5 +34,5 @@ After such a crash, every group's log ended at the damaged frame. Other voters s
 - **Tests.** `TestCrashDuringARepairKeepsTheEntriesOfOtherGroups`, whose groups now have sole voters and which crashes after every write of the
   repair; `TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem`; `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory`.
 
-**A gap in the model.** `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory` fails for seeds 17, 24 and 36, beyond its default ones. Its model
-lacks the state between `PutSnapshot` and `Compact`, and they pass once that is added. Nobody has reviewed that wider model, so it is not used.
+**A gap in the model.** `TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory` failed for 3 of 40 seeds. Its model lacked the real state between a
+snapshot record and the compaction record of the same batch. With that state, 60 seeds pass.

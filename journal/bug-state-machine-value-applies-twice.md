@@ -24,3 +24,7 @@ A value that refers to no memory, such as `struct{}`, may run again after any de
 
 Saving the initial state and restoring it before a replay would need no refusal. But it adds calls of `Snapshot` and `Restore`
 that no program expects, and one kept snapshot for each group that ever ran.
+
+Replacing the reflection and the cleanups with `==` was reviewed again, on paper, and gives no equal protection. It needs a strong reference,
+so each replica that moves away would leak its whole state. Dropping the reference at the deletion would let a used state machine apply the
+log twice when the group returns. A value with a map, a slice or a function would have no identity at all.
