@@ -344,3 +344,20 @@ func TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesFromBeforeARestoreAreNoLossWithoutTheLaterMarker(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 2, expected LossNone", func(t *testing.T) {
+		memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+		require.NoError(t, log.Close(), Adopt(memory, testDirectory)) // Adopt stores a copySeed
+		backup := readFiles(t, memory, testDirectory)
+		delete(backup, copyPath)
+		log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
+		require.NoError(t, writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
+		require.NoError(t, memory.Remove(log.directory.joinPath(log.marker.formatName())))
+		for path, content := range backup {
+			overwriteFile(t, memory, path, content)
+		}
+		require.NoError(t, Adopt(memory, testDirectory))
+		requireEntriesWithoutLoss(t, memory, 2)
+	})
+}
