@@ -223,8 +223,9 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 	w.batch.PutHardState(group.ID, wire.HardState{
 		Replica: replica, Term: promotion.Term, Vote: replica,
 		// A database beyond this log has entries of the old lineage, at indexes that the new one uses again.
-		DatabaseLimit: min(group.HardState.DatabaseLimit, group.LastIndex),
-		DatabaseLost:  group.HardState.DatabaseLost,
+		DatabaseLimit:  min(group.HardState.DatabaseLimit, group.LastIndex),
+		DatabaseLost:   group.HardState.DatabaseLost,
+		DatabaseTagged: group.HardState.DatabaseTagged,
 	})
 	w.batch.AppendEntries(group.ID, []wire.Entry{
 		{Index: next, Term: promotion.Term, Kind: wire.EntryMembership, Data: membership.AppendTo(nil)},

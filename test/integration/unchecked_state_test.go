@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // compactHashedLog stores a snapshot of databaseGroup on host, and waits for as long as a compaction takes.
