@@ -9,9 +9,12 @@ import (
 
 // runWithManualChanges runs test on a managed group on hosts 6 to 8, which have no replica of the catalog.
 func runWithManualChanges(t *testing.T, test func(s *script)) {
-	settings := getPlacementSettings(8, 3)
+	settings := getPlacementSettings(8, 5)
 	settings.hasOnlyPlannedChanges = false
+	settings.groupCount = 2 // the other group keeps the catalog on its hosts
 	runScript(t, settings, 2, func(s *script) {
+		s.requireAgentCall(2, func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(2, []wire.HostID{1, 2, 3, 4, 5}, 0) })
+		s.runFor(20 * electionTimeout)
 		s.placeGroup(0, 6, 7, 8)
 		s.waitForMembers(30*electionTimeout, 6, 7, 8)
 		s.placeGroup(3)
@@ -46,7 +49,9 @@ func TestManualChange_LateReportVoidsNoLaterPlacement(t *testing.T) {
 	runWithManualChanges(t, func(s *script) {
 		reports := s.holdFrames(func(m message) bool { return m.hasAgentField("reports") })
 		s.requireManualChange(wire.ChangeRemove, 8)
-		s.schedule(electionTimeout, func() { reports.stop() })
+		s.runFor(electionTimeout)
+		s.require(s.getRecord().VoterCount == 3, "the catalog already has the report")
+		s.schedule(2*electionTimeout, func() { reports.stop() })
 		s.group.pins.placementCount++
 		s.requireAgentCall(2, func(a *catalog.Agent) *catalog.Call { return a.ManageGroup(s.group.id) })
 		s.runFor(5 * electionTimeout)
