@@ -63,3 +63,30 @@ func TestRestoredStateIsConfirmedByAMajorityOrByTooFewHashes(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotIsConfirmedByTheVotersThatHashIndependently(t *testing.T) {
+	const copied = 1 << 8 // marks the hash of an unconfirmed copy
+	for _, test := range []struct {
+		hashes                 []uint64 // of the first of five voters; host 1 is judged
+		isConfirmed, isChecked bool
+	}{
+		{[]uint64{7, 7, 7}, true, true},
+		{[]uint64{7, 7, 0}, false, false},
+		{[]uint64{7, 7, 0, 0}, true, true},
+		{[]uint64{7, 8, 0, 0, 0}, false, false},
+		{[]uint64{0}, false, true},
+		{[]uint64{7, 7, 7 | copied, 7 | copied}, false, false},
+		{[]uint64{7, 7, 7 | copied, 7 | copied, 8}, false, false},
+		{[]uint64{7, 7 | copied, 7 | copied, 7 | copied, 0}, true, true},
+		{[]uint64{7, 8 | copied, 8 | copied, 8 | copied, 8 | copied}, false, false},
+	} {
+		d := NewDetector(1, time.Second, 0)
+		for i, hash := range test.hashes {
+			d.RecordHash(wire.HostID(i+1), wire.StateHash{Index: 10, Hash: hash &^ copied, IsUnconfirmedCopy: hash&copied != 0}, 0)
+		}
+		verdict, _ := d.TakeVerdict(voters, time.Hour)
+		if d.IsConfirmed(10) != test.isConfirmed || d.IsChecked(10) != test.isChecked || d.IsChecked(11) || verdict == VerdictDiverged {
+			t.Errorf("%+v: IsConfirmed is %v, IsChecked %v and the verdict %d", test, d.IsConfirmed(10), d.IsChecked(10), verdict)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (l *Loop) startHashChecks(r *replica) {
 // restartHashChecks follows the success of work.
 func (r *replica) restartHashChecks(work *task.Restore) {
 	r.machine.detector.HandleRestore(work.Snapshot.IsUnconfirmedCopy)
-	r.snapshots.checkIndex = 0
+	r.snapshots.checkIndex, r.snapshots.handoverDeadline = 0, 0
 	if !work.KeepsState && r.isCurrentSnapshot(&work.Snapshot) {
 		r.snapshots.checkIndex = work.Snapshot.Position.Index + 1
 	}

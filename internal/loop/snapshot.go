@@ -29,6 +29,9 @@ type snapshots struct {
 	savedCheckIndex, checkIndex uint64
 	// confirmationTime is how long the last candidate has waited. It counts toward compactionDelay.
 	confirmationTime time.Duration
+	// isHandingOver and handoverDeadline belong to handOverFromCopy.
+	isHandingOver    bool
+	handoverDeadline time.Duration
 	// isRequested and isDamaged make a snapshot due whatever the size of the log.
 	isRequested, isDamaged bool
 	// retryAt delays the next save after a failed save or transfer, and fetchRetryAt the next transfer after a failed one.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -20,12 +21,16 @@ const (
 	callConfirmationTimeout = 3 * timing.ET
 	// catalogConfirmationTimeout bounds the wait of a replica of the catalog, for which no operator ends a dispute.
 	catalogConfirmationTimeout = timing.ET / 2
+	// copyHandoverTimeout bounds the wait of an unconfirmed copy for another leader. It exceeds catchUpFaultDelay.
+	copyHandoverTimeout = 4 * timing.ET
 	// minConfirmationTimeout gives a check time even if the log reaches its limit sooner.
 	minConfirmationTimeout = 10 * timing.ET
 )
 
 // ErrStateDisputed ends a snapshot call that would replace a snapshot with one of a disputed state.
 var ErrStateDisputed = errors.New("a voter has another state hash, so the stored snapshot is kept; " + rebuildAdvice)
+
+var errUnconfirmedCopy = errors.New("its state is an unconfirmed copy, whose source may still have the entries")
 
 // snapshotCandidate is a saved snapshot that has yet to replace the stored one. The log does not name its file, so a
 // restart deletes that.
@@ -205,6 +210,25 @@ func (l *Loop) advanceRelease(r *replica) {
 		}
 	}
 	r.machine.detector.AdvanceRelease(neededIndex, witnesses, l.environment.Now)
+	l.handOverFromCopy(r, witnesses != nil)
+}
+
+// handOverFromCopy lets a leader whose state is an unconfirmed copy look for a successor, once, before its snapshot replaces
+// the state of a voter. That state may be the last correct one. canCommit says that the group does not need that voter.
+func (l *Loop) handOverFromCopy(r *replica, canCommit bool) {
+	s, e := &r.snapshots, &l.environment
+	lacksEntries := func(voter wire.Member) bool {
+		match, _ := r.raft.GetProgress(voter.Host)
+		return voter.Host != e.Host && match < r.raft.GetBase().Index && !r.raft.HasRequestedRepair(voter.Host)
+	}
+	s.isHandingOver = false
+	if canCommit && r.machine.detector.IsUnconfirmedCopy() && slices.ContainsFunc(r.raft.GetMembership().Voters, lacksEntries) &&
+		r.id != wire.CatalogGroup {
+		s.handoverDeadline = cmp.Or(s.handoverDeadline, e.Now+copyHandoverTimeout.ToDuration(e.ElectionTimeout))
+		if s.isHandingOver = e.Now < s.handoverDeadline; s.isHandingOver {
+			l.recordCatchUpFailure(r, errUnconfirmedCopy)
+		}
+	}
 }
 
 // updateOffers passes to the protocol whether the stored snapshot is confirmed, and whether it may be offered otherwise.
@@ -212,7 +236,7 @@ func (l *Loop) updateOffers(r *replica) {
 	if l.isConfirmed(r, r.snapshots.checkIndex) {
 		r.raft.ConfirmSnapshot()
 	}
-	r.raft.SetSnapshotReleased(r.machine.detector.IsReleased(r.getOfferCheckIndex()))
+	r.raft.SetSnapshotReleased(r.machine.detector.IsReleased(r.getOfferCheckIndex()) && !r.snapshots.isHandingOver)
 }
 
 // hasOutdatedProvenance reports whether the stored snapshot would make a restart forget that r's state is confirmed.

@@ -9,21 +9,27 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// runHashScripts runs body with state in memory, and with state in databases.
+// runHashScripts runs body with state in memory, and with state in databases. No wrong state may be copied.
 func runHashScripts(t *testing.T, hostCount int, body func(s *script)) {
 	t.Parallel()
 	for name, hasDatabases := range map[string]bool{"memory": false, "database": true} {
 		settings := getScriptSettings(hostCount)
 		settings.hasHashes = true
 		settings.hasDatabases = hasDatabases
-		t.Run(name, func(t *testing.T) { runScript(t, settings, 2, body) })
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings, 2, func(s *script) {
+				body(s)
+				s.require(s.report.Counts[copiedDeviation] == 0, "a wrong state was copied")
+			})
+		})
 	}
 }
 
-func (s *script) injectDeviation(id wire.HostID) {
-	state := s.getReplica(id).state
-	state.deviation = uint8(id)
-	state.writeDatabase(false)
+func (s *script) injectDeviation(id wire.HostID) { s.getReplica(id).injectDeviation() }
+
+func (r *replica) injectDeviation() {
+	r.state.deviation = uint8(r.getHostID())
+	r.state.writeDatabase(false)
 }
 
 func (s *script) hasDiverged(id wire.HostID) bool {
@@ -59,7 +65,6 @@ func TestDivergedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	})
 }
 
-// Restore fails the run if it gets a wrong state.
 func TestSnapshotWaitsForAHashCheck(t *testing.T) {
 	runHashScripts(t, 5, func(s *script) {
 		s.commitEntries(1, 3)

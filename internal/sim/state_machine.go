@@ -95,11 +95,15 @@ func (m *stateMachine) Restore(reader io.Reader) error {
 	}
 	decoder, previous := wire.NewDecoder(payload), m.index
 	m.index, m.chain = decoder.ReadFixed64(), decoder.ReadFixed32()
-	if !bytes.Equal(payload, m.encode()) || m.chain != m.replica.lineage.applied[m.index].chain || m.index < previous {
+	suffix, hasState := bytes.CutPrefix(payload, m.encode())
+	if !hasState || len(suffix) > 0 && !h.world.settings.hasHashes ||
+		m.chain != m.replica.lineage.applied[m.index].chain || m.index < previous {
 		h.world.fail("P2", "group %d: host %d restores a wrong state at index %d, after %d",
 			g.id, h.id, m.index, previous)
 	}
-	m.deviation = 0
+	if m.deviation = uint8(len(suffix)); len(suffix) > 0 {
+		m.checkRestoredDeviation()
+	}
 	m.writeDatabase(false)
 	return nil
 }
