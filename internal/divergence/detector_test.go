@@ -90,3 +90,14 @@ func TestSnapshotIsConfirmedByTheVotersThatHashIndependently(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyThatMatchesItsSourceIsReadyButUnconfirmed(t *testing.T) {
+	d := NewDetector(1, time.Second, 0)
+	d.HandleRestore(true)
+	d.RecordHash(1, wire.StateHash{Index: 10, Hash: 7, IsUnconfirmedCopy: true}, 0)
+	d.RecordHash(2, wire.StateHash{Index: 10, Hash: 7}, 0)
+	d.TakeVerdict(voters[:3], time.Second)
+	if d.GetConfirmation() != ConfirmationComplete || !d.IsUnconfirmedCopy() {
+		t.Errorf("the confirmation is %d, and IsUnconfirmedCopy %v", d.GetConfirmation(), d.IsUnconfirmedCopy())
+	}
+}

@@ -79,13 +79,11 @@ func TestUnconfirmedFirstSnapshotLeavesTheLog(t *testing.T) {
 	})
 }
 
-// copyUnconfirmedState ends with host 2 down, and with the state of host 1 on host 3.
-func (s *script) copyUnconfirmedState(isWrong bool) {
+// copyWrongState ends with host 2 down, and with a wrong state of host 1 on host 3.
+func (s *script) copyWrongState() {
 	s.outdateLog(3)
 	s.crashHosts(2)
-	if isWrong {
-		s.injectDeviation(1)
-	}
+	s.injectDeviation(1)
 	s.getHost(3).start()
 	s.requireCommits(s.hasIntactMajority)
 	if !s.settings.hasDatabases { // host 3 has received a confirmed snapshot
@@ -109,7 +107,7 @@ func runCopyScripts(t *testing.T, body func(s *script)) {
 
 func TestUnconfirmedCopyDoesNotOutvoteTheCorrectReplica(t *testing.T) {
 	runCopyScripts(t, func(s *script) {
-		s.copyUnconfirmedState(true)
+		s.copyWrongState()
 		if s.seed == 2 {
 			s.commitEntries(3, 1)
 			call := s.submitCall(3, request.KindSnapshot)
@@ -129,8 +127,12 @@ func TestUnconfirmedCopyDoesNotOutvoteTheCorrectReplica(t *testing.T) {
 }
 
 func TestConfirmedCopyCountsAgainAfterARestart(t *testing.T) {
-	runCopyScripts(t, func(s *script) {
-		s.copyUnconfirmedState(false)
+	runHashScripts(t, 3, func(s *script) {
+		s.crashHosts(2)
+		s.commitEntries(1, 3)
+		s.rebuildReplica(3)
+		s.runFor(8 * electionTimeout) // a database replaces the snapshot with a checkpoint
+		s.require(s.getRaft(3).GetSnapshot().IsUnconfirmedCopy, "host 3 has a confirmed state")
 		s.getHost(2).start()
 		s.runFor(8 * electionTimeout)
 		s.injectDeviation(2)
@@ -177,5 +179,23 @@ func TestDisputedReplicaKeepsItsStateAndBoundsItsLog(t *testing.T) {
 		s.requireAlways(15*electionTimeout, "the state of host 2", func() bool { return s.getReplica(2).state.deviation == 0 })
 		call := s.getReplica(2).startRebuild(20 * electionTimeout)
 		s.waitUntil(5*electionTimeout, "the rebuild that gives up this state", call.IsDone)
+	})
+}
+
+func TestDisputedLogIsKeptUntilSpaceIsScarce(t *testing.T) {
+	settings := getConfirmationSettings()
+	settings.volumeBytes, settings.maxPayloadBytes, settings.limits.RetainedLogBytes = 4<<20, 16<<10, 2000
+	runScript(t, settings, 1, func(s *script) {
+		s.crashHosts(3)
+		s.injectDeviation(1)
+		lastIndex, startedAt := s.getLastIndex(1), s.now
+		for s.getRaft(1).GetBase().Index <= lastIndex { // a full disk would fail the proposal
+			s.commitEntries(1, 1)
+			s.runFor(electionTimeout / 4)
+		}
+		s.require(s.now-startedAt > 20*electionTimeout, "the log was compacted after %v", s.now-startedAt)
+		s.require(!s.getRaft(1).IsSnapshotConfirmed(), "the wrong snapshot is confirmed")
+		s.getHost(3).start()
+		s.rebuildReplica(1)
 	})
 }
