@@ -107,7 +107,8 @@ func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
 }
 
 // Snapshot stores a snapshot of everything that this replica has applied, and returns its index. Only ctx bounds it.
-// The host also takes snapshots by itself.
+// With a [StateHasher], it waits up to three election timeouts for a majority to confirm the hash, and fails rather than
+// replace a snapshot while a voter disputes it. The host also takes snapshots by itself.
 func (g *Group) Snapshot(ctx context.Context) (index uint64, err error) {
 	result := g.callUnclassified(ctx, g.newRequest(request.KindSnapshot))
 	return result.Index, result.Err

@@ -67,7 +67,7 @@ type HistoryTagger interface {
 }
 
 // StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
-// ten election timeouts while the state changes, after a restart or a Restore, and before one sends a snapshot.
+// ten election timeouts while the state changes, after a restart or a Restore, and for each new snapshot.
 // A replica that differs from a majority of the voters halts with [ErrDiverged].
 type StateHasher interface {
 	// HashState returns a hash of the state, which must not depend on the process, the platform or the program's

@@ -19,15 +19,13 @@ The bound is the check interval, which a hash must beat anyway to keep up.
 
 **Cost.** Beside a halted voter, another replica gets its snapshot up to 10 election timeouts later. The group commits meanwhile.
 
-**What remains.** A wrong state is still copied if no other voter answers in that time, or if the group needs the receiver to commit.
-A restart of the leader forgets an objection until the next check.
-
 **Tests.** `TestDivergedLeaderSendsNoSnapshotWhileAHashIsSlow`, `TestLateObjectionKeepsARestoredStateUnconfirmed`,
 `TestSlowReplicaIsJudgedByAnEarlierCheck`. `TestSnapshotIsSentAlthoughAHaltedVoterSendsNoHash` checks the bound.
 
-## Why the rest stays open
+## Why the rest seemed impossible
 
-Each case has two runs that are equal for the leader and the receiver, and that need opposite decisions.
+A wrong state was still copied if no other voter answered in time, or if the group needed the receiver to commit. Each case has two
+runs that are equal for the leader and the receiver, and that seemed to need opposite decisions.
 
 | The leader sees | One run | The other run | It chooses |
 |---|---|---|---|
@@ -35,4 +33,5 @@ Each case has two runs that are equal for the leader and the receiver, and that 
 | The third voter sends no hash for 10 ET | Its hash is slow, and would object | Its `Apply` is blocked for good | To send |
 | The third voter objects, and then fails | The leader is wrong | The objector was wrong | To wait, since one state is known to be wrong |
 
-Expected to fail: `TestDivergedLeaderSendsNoSnapshotWhileTheOtherVoterIsDown`, `TestCorrectLeaderSendsASnapshotAfterItsObjectorHasCrashed`.
+That was wrong: sending the [last confirmed snapshot](confirmed-snapshots.md) is right in both runs. See
+`TestDivergedLeaderSendsNoSnapshotWhileTheOtherVoterIsDown` and `TestVoterCatchesUpAfterTheLeadersObjectorHasCrashed`.

@@ -20,7 +20,8 @@ the leader may be the wrong replica. The verdict is stored, or a restart would r
 A periodic check alone does not stop the spread: within one interval a wrong leader can copy its state to a follower, and
 two of three then halt the right replica. So a snapshot is offered only after a check that covers it. Requiring a majority
 would deadlock a group that needs the follower to commit the check. The wait therefore ends after half an election timeout,
-unless a voter has objected. A tie withholds the snapshot until an operator rebuilds one side.
+unless a voter has objected. A tie withholds the snapshot until an operator rebuilds one side. That rule now applies only to a
+snapshot that was not [confirmed before it was stored](confirmed-snapshots.md).
 
 ## Rebuilding
 
