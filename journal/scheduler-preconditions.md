@@ -12,3 +12,19 @@ task had returned to the same worker. Commands now carry the lease clock that th
 | HTTP | Query parameters, which the previous release ignores | It refuses unknown JSON fields, and a submit's body is the spec |
 
 The client may send a refused command again because all its earlier attempts shared one sequence number of a session.
+
+## Cost
+
+Microseconds for each request, in three alternating runs. Three hosts ran in one process on three cores of an overloaded machine.
+
+| Request | Before | After |
+|---|---|---|
+| Go client, sequential submit of 100 bytes | 852 to 1,326 | 1,058 to 1,312 |
+| HTTP, the same | 917 to 1,511 | 976 to 1,510 |
+| Go client, 1 MiB | 11,324 to 16,193 | 11,066 to 14,381 |
+| HTTP, 1 MiB | 8,168 to 11,769 | 7,132 to 10,456 |
+| Go client, burst of 40,000 submits | 5.1 to 6.5 | 5.6 to 8.9 |
+| Go client, burst of 100,000 renewals | 1.9 to 2.2 | 2.7 to 4.0 |
+
+Bursts were slower in every pair of runs, and have not been profiled. Each call now allocates a `clientCall`, and each reply takes the
+mutex of the client's clocks.
