@@ -76,7 +76,8 @@ type GroupRecovery struct {
 	Source            HostID   `json:"source,omitempty"`
 	SourceLast        Position `json:"source_last,omitzero"`
 	SourceCommitIndex uint64   `json:"source_commit_index,omitempty"`
-	// RetainsLog is false for a RecoveryDiscard that deletes the log at once, as when the group has served without it.
+	// RetainsLog is false for a RecoveryDiscard that deletes the log at once: that of an outdated recovery beside a
+	// group that runs, or one from before an earlier release's recovery.
 	RetainsLog bool `json:"retains_log,omitempty"`
 	// Refusal gives the cause of RecoveryRefuse, and the next command.
 	Refusal string `json:"refusal,omitempty"`

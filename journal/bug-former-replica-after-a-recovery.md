@@ -9,15 +9,14 @@ A replica is deleted after a move only if it has the record's lineage.
 
 ## Fix for a host that takes part
 
-Its `recover` has the report of the promoted replica. It discards its own if that log covers its last position, and has the database.
+Its `recover` has the report of the promoted replica. It gives up its own if that log covers its last position, and has the database.
 `TestFormerMemberThatTakesPartInARecoveryRejoins` shows it. The cost is one redundant, outdated copy.
 
-## Why it is open for other hosts
+## Fix for a host that knows of its removal
 
-Such a replica may have the only copy of entries that the recovery has lost. Nothing records up to which position the new lineage
-continues the old one, and the catalog's record of the recovery is replaced by the next membership. Deleting without that evidence was
-rejected. Recording it needs a command of the catalog, and was not tried.
+Such a replica may have the only copy of entries that the recovery has lost, so deleting it needs evidence. The membership now records
+[the last entry that the recovery has kept](bug-recovery-deletes-surviving-entries.md). When the recovered group adds the host again, the
+removed replica asks the leader, and is deleted if that position covers its log. `TestFormerMemberRejoinsARecoveredGroup` shows it.
 
-**Test.** `TestFormerMemberRejoinsARecoveredGroup`, which is expected to fail.
-`TestFormerMemberRejoinsARecoveredGroupOnceItsReplicaIsDeleted` shows the remedy.
-A later `recover` is none: a model that tested the fix saw it keep the replica once the recovered group had served.
+A replica with later entries is kept, and its status names the next command. So is one that has missed its removal: it cannot be told from
+that of a lost host, which keeps its data.

@@ -89,6 +89,8 @@ func describeStoredState(replica *termraft.ReplicaReport, host termraft.HostID) 
 		return "tombstone"
 	case replica.Last.Index == 0:
 		return "empty"
+	case replica.Retained:
+		return "retained until the recovered group serves"
 	case replica.Removed:
 		return "removed"
 	case len(replica.OutgoingVoters) > 0:

@@ -9,8 +9,8 @@ import (
 )
 
 var errLogRetained = errors.New("a recovery has chosen the log of another host, and this replica keeps its own until that " +
-	"host leads the group; start that host, whose status says what it waits for; if it is lost or refused, repeat " +
-	"`termraft recover` with it among the lost hosts")
+	"host leads the group; start that host, whose status says what it waits for; if it cannot serve, repeat " +
+	"`termraft recover` with new reports, or with it among the lost hosts")
 
 // handleRecoveredLineage takes the current message, which is from a lineage to which r may yield.
 func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {

@@ -5,7 +5,7 @@ import (
 )
 
 var defects = slices.Concat(
-	congestionDefects,
+	congestionDefects, recoveryDefects,
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
 	partialWriteDefects, placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
 	callDefects,

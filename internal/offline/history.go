@@ -73,6 +73,10 @@ func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.can
 
 func (r survivingReplica) isFormerMember() bool { return r.State.Removed || !r.HasHost(r.host.HostID) }
 
+func (r survivingReplica) isSoleVoter() bool {
+	return len(r.Voters) == 1 && r.Voters[0].Host == r.host.HostID
+}
+
 func (r survivingReplica) mayBeRecoveryOf(earlier survivingReplica) bool {
 	return storage.IsRecoveryOf(r.Lineage, r.Last.Term, earlier.Lineage, earlier.Last.Term)
 }
@@ -117,7 +121,7 @@ func (r survivingReplica) isRecoveryOfPredecessor(replicas []survivingReplica) b
 // findRecoveredPosition returns the last entry from before the recovery that has promoted r, if that has not served yet,
 // and zero otherwise. A recovered catalog leads at once, but serves only after its host has bound itself to it.
 func (r survivingReplica) findRecoveredPosition() wire.Position {
-	if len(r.Voters) != 1 || r.Voters[0].Host != r.host.HostID {
+	if !r.isSoleVoter() {
 		return wire.Position{}
 	}
 	isUnannounced := r.Group == wire.CatalogGroup && r.host.CatalogLineage != 0 && r.Lineage > r.host.CatalogLineage
@@ -132,18 +136,21 @@ func (r survivingReplica) findRecoveredPosition() wire.Position {
 	return wire.Position{}
 }
 
-// isOutdatedRecovery reports whether r was promoted without the report of one of replicas that has a newer log, or has
-// lost its state beside a retained log, and has not served since. Its term then says nothing about its entries.
+// isOutdatedRecovery reports whether r was promoted without the report of one of replicas that has a newer log, and has
+// not served since. Its term then says nothing about its entries. A sole voter without its state is outdated by a log that
+// was retained for it.
 func (r survivingReplica) isOutdatedRecovery(replicas []survivingReplica) (isOutdated bool, err error) {
+	if r.isSoleVoter() && !r.hasState() && slices.ContainsFunc(replicas, func(other survivingReplica) bool {
+		return other.State.Retention != wire.RetainNone && other.hasState() && r.isRecoveryOf(other)
+	}) {
+		return true, nil
+	}
 	recovered := r.findRecoveredPosition()
 	if recovered.Index == 0 {
 		return false, nil
 	}
 	for _, other := range replicas {
 		isConflicting := other.Lineage != r.Lineage && r.isOfSameGroup(other) && !wire.IsLaterLineage(other.Lineage, r.Lineage)
-		if isConflicting && other.State.Retention != wire.RetainNone && other.hasState() && !r.hasState() {
-			return true, nil
-		}
 		if !isConflicting || other.SnapshotError != "" || !cmp.Or(other.findRecoveredPosition(), other.Last).IsNewerThan(recovered) {
 			continue
 		}

@@ -98,7 +98,7 @@ func (p *groupPlan) selectRetention(replica survivingReplica) wire.Retention {
 		isContinued = replica.findRecoveredPosition().Index == 0
 	}
 	switch {
-	case p.hasServed() || !isContinued:
+	case !isContinued:
 		return wire.RetainNone
 	case wire.IsCoveredByRecovery(replica.Last, recoveredAfter):
 		return wire.RetainUntilCovered

@@ -49,6 +49,12 @@ func (r survivingReplica) getContinuedPosition() wire.Position {
 	return cmp.Or(r.findRecoveredPosition(), r.Last)
 }
 
+// hasOnlyTermStartsSinceRecovery reports whether each entry after r.RecoveredAfter begins a term, and so holds no command.
+func (r *Replica) hasOnlyTermStartsSinceRecovery() bool {
+	i := slices.IndexFunc(r.TermStarts, func(start wire.Position) bool { return start.Index > r.RecoveredAfter.Index })
+	return r.RecoveredAfter.Index != 0 && uint64(len(r.TermStarts)-i) == r.Last.Index-r.RecoveredAfter.Index
+}
+
 // checkLoss returns a groupRefusal if a survivor stores a later entry than the source, unless the operator accepts that.
 func (p *recoveryPlanner) checkLoss(plan *groupPlan) error {
 	id, last := plan.source.Group, plan.source.getContinuedPosition()
@@ -63,6 +69,7 @@ func (p *recoveryPlanner) checkLoss(plan *groupPlan) error {
 	for _, r := range plan.listReplicas() {
 		switch highest := r.getContinuedPosition(); {
 		case !highest.IsNewerThan(last), plan.hasQuorum && r.State.Retention == wire.RetainUntilServed:
+		case r.Lineage != plan.source.Lineage && r.hasOnlyTermStartsSinceRecovery() && !r.RecoveredAfter.IsNewerThan(last):
 		case r.SnapshotError != "":
 			return newRefusal(r.host.HostID, highest, fmt.Sprintf("no usable snapshot (%s)", r.SnapshotError))
 		case r.DatabaseLost:

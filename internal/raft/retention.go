@@ -24,10 +24,15 @@ func (r *Replica) IsReplacedBy(lineage uint64, m *wire.MemberQueryResponse) bool
 		(r.state.Retention == wire.RetainUntilServed || wire.IsCoveredByRecovery(last, m.RecoveredAfter))
 }
 
+// hasAppliedCurrentTerm reports whether the state machine has every entry from before the term of the current leader.
+func (r *Replica) hasAppliedCurrentTerm() bool {
+	return r.GetLeader() != 0 && r.applied >= r.GetBase().Index && r.log.findTerm(min(r.applied, r.log.last)) == r.state.Term
+}
+
 // AnswerForeignQuery answers a MemberQuery from another lineage.
 func (r *Replica) AnswerForeignQuery(from *Link, envelope *wire.Envelope) {
 	response := wire.MemberQueryResponse{HoldsGroup: true}
-	if r.IsServingLeader() && r.environment.SpeaksProtocol6(from) {
+	if r.hasAppliedCurrentTerm() && r.environment.SpeaksProtocol6(from) {
 		response.IsServing, response.RecoveredAfter = true, r.membership.RecoveredAfter
 	}
 	SendTo(r, from, envelope.From, wire.LaneControl, response)

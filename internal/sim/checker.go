@@ -248,6 +248,9 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 	w, g, id, protocol := r.process.host.world, r.record, r.process.host.id, r.getRaft()
 	l := r.lineage
 	l.membership = protocol.DescribeSnapshot(commit).Membership
+	if l.recovery.isReplaced {
+		w.fail("lineage", "group %d: host %d commits index %d in lineage %x, which a recovery has replaced", g.id, id, commit, l.lineage)
+	}
 	if previous == 0 {
 		w.checkSuccession(l)
 	}

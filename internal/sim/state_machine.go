@@ -53,7 +53,9 @@ func (m *stateMachine) Apply(position wire.Position, data []byte) any {
 	entry := appliedEntry{term: position.Term, chain: m.chain}
 	if earlier, exists := m.replica.lineage.applied[m.index]; !exists {
 		m.replica.lineage.applied[m.index] = entry
-		h.world.checkFirstApply(g, position, data)
+		if !m.replica.lineage.recovery.isReplaced { // otherwise the call belongs to the recovered lineage
+			h.world.checkFirstApply(g, position, data)
+		}
 	} else if earlier != entry {
 		h.world.fail("P2", "group %d: host %d diverges at index %d", g.id, h.id, m.index)
 	}

@@ -126,7 +126,8 @@ func (MemberQuery) AppendTo(buffer []byte) []byte { return buffer }
 type MemberQueryResponse struct {
 	HoldsGroup bool     // the sender has entries
 	RemovedAt  Position // a committed entry at which the membership lacks the recipient, or zero
-	// IsServing and RecoveredAfter, which is that of Membership, are set by a serving leader for another lineage.
+	// IsServing and RecoveredAfter, which is that of Membership, are set for another lineage, once the sender has applied
+	// an entry of its leader.
 	IsServing      bool
 	RecoveredAfter Position
 }

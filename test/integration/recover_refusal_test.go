@@ -29,15 +29,20 @@ func (c *directoryCluster) inspectReplica(host hostID, id groupID) termraft.Repl
 	return replicas[slices.IndexFunc(replicas, func(replica termraft.ReplicaReport) bool { return replica.Group == id })]
 }
 
-// runWithDamagedNewestSnapshot runs test once hosts 1 and 2 of five have refused group 1. Only host 1 has the command
-// "acknowledged", and snapshots holds the content of its files from before their damage.
+// laterCommands outnumbers the entries that the recovered group appends.
+var laterCommands = slices.Repeat([]string{"acknowledged"}, 30)
+
+// runWithDamagedNewestSnapshot runs test once hosts 1 and 2 of five have refused group 1. Only host 1 has
+// laterCommands, and snapshots holds the content of its files from before their damage.
 func runWithDamagedNewestSnapshot(t *testing.T, test func(c *directoryCluster, options termraft.RecoveryOptions, snapshots map[string]string)) {
 	runRecoveryTest(t, 5, 1, func(c *directoryCluster) {
 		c.proposeToGroups(1, fileSizedCommand)
 		_, err := c.getGroup(1, 1).Snapshot(c.Context())
 		c.checkError(err)
 		c.stopHosts(2)
-		c.proposeToGroups(1, "acknowledged")
+		for _, command := range laterCommands {
+			c.proposeToGroups(1, command)
+		}
 		c.wipeHosts(3, 4, 5)
 		c.stopHosts(1)
 		snapshots := c.readFiles(filepath.Join(c.getDataDir(1), "snapshots"))
@@ -74,7 +79,7 @@ func TestRecoveryKeepsTheEntriesOfASurvivorWithADamagedSnapshot(t *testing.T) {
 			c.checkError(os.WriteFile(path, []byte(content), 0o600))
 		}
 		options.Reports = c.inspectHosts(1, 2)
-		c.expectRecoveredCommands(options, "first", fileSizedCommand, "acknowledged")
+		c.expectRecoveredCommands(options, append([]string{"first", fileSizedCommand}, laterCommands...)...)
 	})
 }
 
@@ -102,6 +107,28 @@ func TestUnreadableSnapshotDoesNotBlockTheRecoveryOfOtherGroups(t *testing.T) {
 		c.startHosts(1)
 		c.waitForCommands(1, 1, "first", fileSizedCommand)
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 2))
+	})
+}
+
+func TestRecoveredCatalogServesOnceItsLossIsAccepted(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 5)}, func(c *directoryCluster) {
+		c.stopHosts(2, 5)
+		c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 5))
+		time.Sleep(electionTimeout)
+		c.stopAllHosts()
+		options := termraft.RecoveryOptions{LostHosts: listHosts(3, 5), Reports: c.inspectDisks(1, 2)}
+		options.Reports[0].Replicas[0].SnapshotError = "unreadable"
+		_, err := c.recoverWith(2, options)
+		expectMessage(c.T, err, "--accept-loss 0")
+		options.AcceptLoss = []groupID{termraft.CatalogGroupID}
+		for _, host := range []hostID{1, 2} {
+			_, err = c.recoverWith(host, options)
+			c.checkError(err)
+		}
+		c.startHosts(1, 2)
+		time.Sleep(2 * recoveryBound)
+		_, err = c.hosts[1].LocateGroup(c.newContext(), 1)
+		c.checkError(err)
 	})
 }
 

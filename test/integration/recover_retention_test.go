@@ -49,6 +49,37 @@ func TestRepeatedRecoveryPromotesARetainedLog(t *testing.T) {
 	})
 }
 
+// A report cannot show whether the source has served, or has only campaigned.
+func TestRepeatedRecoveryKeepsARetainedLog(t *testing.T) {
+	runWithRetainedLog(t, func(c *directoryCluster) {
+		reports := c.inspectHosts(1, 2)
+		reports[1].Replicas[1].Term++
+		c.expectRecovery(1, reports, listHosts(3, 5), 0, 0)
+		expectEqual(c.T, "Retained", c.inspectReplica(1, 1).Retained, true)
+	})
+}
+
+// Host 1 has left the group before host 2, the source, joined it.
+func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+		for _, host := range []hostID{2, 1} {
+			c.checkError(c.getGroup(3, 1).RemoveMember(c.newContext(), host))
+		}
+		time.Sleep(electionTimeout)
+		c.stopHosts(1)
+		c.checkError(c.getGroup(3, 1).AddMember(c.newContext(), 2))
+		c.wipeHosts(3)
+		c.stopHosts(2)
+		reports := c.inspectHosts(1, 2)
+		c.expectRecovery(1, reports, []hostID{3}, 0, 1)
+		c.expectRecovery(2, reports, []hostID{3}, 1, 0)
+		c.startHosts(1, 2, 3)
+		time.Sleep(4 * recoveryBound)
+		c.stopHosts(1)
+		expectEqual(c.T, "last index", c.inspectReplica(1, 1).Last.Index, 0)
+	})
+}
+
 func TestStaleBackupSavesARetainedLog(t *testing.T) {
 	runWithRetainedLog(t, func(c *directoryCluster) {
 		c.startHosts(1)
@@ -68,22 +99,26 @@ func TestRetainedDatabaseOutlastsASourceWithoutItsDatabase(t *testing.T) {
 	runDatabaseHosts(t, 4, func(t *testing.T, c *databaseCluster) {
 		reports := c.startRecoveryWithoutDatabase(1)
 		reports[0].Replicas[databaseGroup].DatabaseLost = false
-		for _, host := range []hostID{1, 2} {
-			requireNoError(t, c.recoverWithReports(host, reports))
-			c.StartHost(host)
-			c.startDatabaseGroup(host)
+		recoverSurvivors := func() {
+			for _, host := range []hostID{1, 2} {
+				requireNoError(t, c.recoverWithReports(host, reports))
+				c.StartHost(host)
+				c.startDatabaseGroup(host)
+			}
 		}
+		recoverSurvivors()
 		time.Sleep(4 * recoveryBound)
 		expectMessage(t, c.GetGroup(1, databaseGroup).Status().Err, "database")
 		c.StopHost(1)
 		c.StopHost(2)
-		_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
-			DataDir: termrafttest.DataDir, FS: c.GetDisk(2), LostHosts: []hostID{1, 3, 4}, TrustClock: true,
-		})
-		requireNoError(t, err)
-		c.StartHost(2)
-		c.startDatabaseGroup(2)
+		for i, host := range []hostID{1, 2} {
+			var err error
+			reports[i], err = termraft.InspectDataDirFS(c.GetDisk(host), termrafttest.DataDir)
+			requireNoError(t, err)
+		}
+		recoverSurvivors()
 		c.expectCounts(2, 5, 0)
+		c.expectCounts(1, 5, 1)
 	})
 }
 

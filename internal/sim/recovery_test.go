@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"os"
+	"testing"
+)
+
+var tracesRecovery = flag.Bool("trace-recovery", false, "make TestRecoverySeeds print the trace of its first seed")
+
+func TestRecoverySeeds(t *testing.T) {
+	if *tracesRecovery {
+		runRecovery(*firstSeed, os.Stdout)
+	}
+	totals := map[string]int{}
+	run := func(seed uint64) Report { return runRecovery(seed, nil) }
+	runInParallel(run, *firstSeed, cmp.Or(*seedCount, 400), func(seed uint64, report *Report) bool {
+		for name, value := range report.Counts {
+			totals[name] += value
+		}
+		if report.Err != nil {
+			t.Errorf("seed %d: %v", seed, report.Err)
+		}
+		return *seedCount != 0 || !t.Failed()
+	})
+	for _, name := range []string{
+		"retained log", "retained log promoted", "refused group", "accepted loss", "interrupted recovery", "lost hosts returned",
+	} {
+		if totals[name] == 0 && !t.Failed() && *seedCount == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+func TestRecoveryRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{
+		788, 1685, // an accepted loss left the state machine marked as stuck
+		2808, 4897, // a given-up copy of the catalog outdated the recovered one
+		809,      // a repeated recovery kept a source without its snapshot
+		485, 524, // a former member kept its retained log
+		2414, // a repeated recovery deleted a retained log
+		275,  // the catalog rejects the recovery, because the group had moved to a lost host
+		// The checker counted a call once in each lineage.
+		90, 757, 995, 1061, 1098, 1783, 1802, 2257, 2285, 3298, 3608, 3892, 4058, 4080, 4187, 4482, 4492, 4617, 4706, 4799,
+	} {
+		if err := runRecovery(seed, nil).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
