@@ -28,8 +28,14 @@ The flag is a bit of the hard state that the previous release ignores. A program
 
 `TestDestroyedGroupLeavesOnlyItsTombstone` creates and destroys 1,000 groups on three hosts, which are all members of the
 catalog. Each keeps 1,340 bytes for a group, against 3,898. In a heap profile, the catalog's record and its index have about 570,
-the log's index 190, the loop's hard state 130, the batch slot 110 and the agent 60. A slot is not reused, because a received batch
-may still name it. A script that held a `*raft.Replica` across a deletion had to look it up again.
+the log's index 190, the loop's hard state 130, the batch slot 110 and the agent 60. A script that held a `*raft.Replica` across a deletion had to look it up again.
+
+A second step took 1,407 bytes to 731, one run each: a batch slot is reused once the received batches no longer name it, and the
+catalog keeps a destroyed group's record encoded, outside its indexes and the planner's copies. By the profile, the slot gave about 120 of that.
+The first version lost those records in a catalog rebuild, which read the map directly; an existing test caught it, and the map's name now says what it lacks.
+
+We rejected dropping the rest. A host's tombstone is what keeps it from rejoining a group that was destroyed by force and still runs
+elsewhere, without asking the catalog. The catalog's record deletes the replicas of hosts that return late, and orders the terms of a successor.
 
 ## The catalog's guards and hash
 

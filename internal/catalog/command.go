@@ -109,7 +109,7 @@ type action struct {
 }
 
 // encodeJSON encodes one of this package's types. They hold only integers, strings and collections, so it cannot fail.
-func encodeJSON[T command | message | stateContent | registryContent | handshakeInfo](value *T) []byte {
+func encodeJSON[T command | GroupRecord | message | stateContent | registryContent | handshakeInfo](value *T) []byte {
 	data, _ := json.Marshal(value)
 	return data
 }

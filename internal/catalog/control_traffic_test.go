@@ -189,7 +189,7 @@ func TestDeltaFromAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
 	member.ensureReplica(9)
 	f.applyCommand(command{Host: 301, Registration: &registration{}})
 	f.applyCommand(command{Actions: []action{{Kind: actionDecommission, Host: 150}}})
-	f.applyCommand(command{Actions: []action{*f.state.Groups[9].buildAction(actionDestroy)}})
+	f.applyCommand(command{Actions: []action{*f.state.decodedGroups[9].buildAction(actionDestroy)}})
 	f.synchronize(peer)
 	bystander.storeCatalogDelta(peer.buildCatalogDelta(bystander.stored.Epoch))
 	if bystander.client.isSyncDue || bystander.stored.Epoch != f.state.Epoch ||
@@ -330,7 +330,7 @@ func TestRepeatedListingFetchesOnlyTheChanges(t *testing.T) {
 	if len(fetched.Groups) != 1 || len(fetched.Hosts) != 2 {
 		t.Errorf("the answer has %d groups and %d hosts, expected group 1 and hosts 20 and 200", len(fetched.Groups), len(fetched.Hosts))
 	}
-	hosts, groups := f.state.Hosts, []*GroupRecord{f.state.Groups[1], f.state.Groups[2]}
+	hosts, groups := f.state.Hosts, []*GroupRecord{f.state.decodedGroups[1], f.state.decodedGroups[2]}
 	if !slices.Equal(call.Groups, groups) || !reflect.DeepEqual(a.client.hosts, hosts) {
 		t.Errorf("the host lists the groups %v and %d hosts, expected the catalog's records", call.Groups, len(a.client.hosts))
 	}

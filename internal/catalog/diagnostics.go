@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -27,10 +24,7 @@ func (a *Agent) ReadLocalReplica() (hosts []HostRecord, groups []*GroupRecord) {
 	for _, id := range s.hostIDs {
 		hosts = append(hosts, s.Hosts[id])
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.Groups)) {
-		groups = append(groups, s.Groups[id])
-	}
-	return hosts, groups
+	return hosts, s.listRecords()
 }
 
 // IsDecommissioned reports whether a peer has refused this host because its id is decommissioned.

@@ -130,7 +130,7 @@ func (a *Agent) countMoves() moveCounts {
 	counts := moveCounts{incoming: map[wire.HostID]int{}, outgoing: map[wire.HostID]int{}}
 	counts.cancellations = map[wire.HostID]int{}
 	for id, sent := range j.sentMoves {
-		record := findGroup(j.records.groups, id)
+		record := j.records.getGroup(id)
 		if a.canCommit(record) && !record.hasOutgoingVoters() {
 			counts.cancellations[sent.Add] = max(counts.cancellations[sent.Add], j.cancellationCounts[id])
 			counts.incoming[sent.Add]++
@@ -157,7 +157,7 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 		if !isFirst || move.Reason.IsOptional() && (isIncomplete || isDeferred[move.Group]) || !a.hasCapacityFor(move, counts) {
 			continue
 		}
-		record := findGroup(j.records.groups, move.Group)
+		record := j.records.getGroup(move.Group)
 		isSuperseding := !record.isMoveWaiting() || a.isMoveOverdue(record) && record.Move.Move != move
 		if record.allowsMove(move) && isSuperseding {
 			counts.incoming[move.Add]++

@@ -134,7 +134,7 @@ func (a *Agent) maintainPlan() bool {
 	}
 	initialVoters := map[wire.GroupID][]wire.HostID{}
 	for _, move := range j.plan.Moves {
-		record := findGroup(j.records.groups, move.Group)
+		record := j.records.getGroup(move.Group)
 		if record.State != GroupPending {
 			s.moves = append(s.moves, move)
 		} else if move.Reason == placement.ReasonVoterCount {

@@ -212,7 +212,7 @@ func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*reco
 			old.Hosts[host] = HostRecord{ID: host}
 		}
 	}
-	groups := slices.SortedFunc(maps.Values(old.Groups), func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	groups := old.listRecords()
 	for part := range slices.Chunk(groups, maxImportRecords) {
 		imports = append(imports, &recordImport{Version: old.Version, Groups: part})
 	}

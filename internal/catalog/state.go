@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/gob"
 	"encoding/json"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -26,6 +26,8 @@ type State struct {
 	replicaCounts, voterCounts map[wire.HostID]int
 	// hostsByGroup is the inverse of groupsByHost.
 	hostsByGroup map[wire.GroupID][]wire.HostID
+	// destroyedRecords holds the candidates of encodeDestroyedGroups, oldest first.
+	destroyedRecords fifo.Queue[*GroupRecord]
 	// destinationCount counts the hosts on which the planner may create a group.
 	destinationCount int
 	// hostIDs, which ascends, and hostSet hold the keys of Hosts. broadcastVersion is the highest of their records.
@@ -51,17 +53,20 @@ type stateContent struct {
 	// IsCollectingHostReports says that a host which may store unknown groups has not reported, so that no group may be created.
 	IsCollectingHostReports bool `json:"filling"`
 	// RoundVersion is the Version at which the hosts last had to report again.
-	RoundVersion       uint64                        `json:"round"`
-	MinProtocolVersion uint64                        `json:"min_protocol"`
-	Hosts              map[wire.HostID]HostRecord    `json:"hosts"`
-	Groups             map[wire.GroupID]*GroupRecord `json:"-"`
+	RoundVersion       uint64                     `json:"round"`
+	MinProtocolVersion uint64                     `json:"min_protocol"`
+	Hosts              map[wire.HostID]HostRecord `json:"hosts"`
+	// decodedGroups lacks most destroyed groups. findRecord and listRecords cover those too.
+	decodedGroups map[wire.GroupID]*GroupRecord
+	// encodedGroups holds the records that have left decodedGroups; see encodeDestroyedGroups.
+	encodedGroups map[wire.GroupID]encodedRecord
 	// PastMembers lists every host that has been a member of the catalog.
 	PastMembers []wire.HostID `json:"past_members,omitempty"`
 }
 
 func newState(onChange func()) *State {
 	s := &State{onChange: onChange}
-	s.replaceContent(stateContent{Hosts: map[wire.HostID]HostRecord{}, Groups: map[wire.GroupID]*GroupRecord{}})
+	s.replaceContent(stateContent{Hosts: map[wire.HostID]HostRecord{}, decodedGroups: map[wire.GroupID]*GroupRecord{}})
 	return s
 }
 
@@ -74,6 +79,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	defer s.onChange()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.encodeDestroyedGroups(maxDecodedDestroyedCount)
 	s.Version++
 	s.selectRules(&c)
 	s.rules = c.versioning
@@ -158,13 +164,14 @@ func (s *State) Snapshot() (io.WriterTo, error) {
 	defer s.mutex.Unlock()
 	content := s.stateContent
 	content.Hosts = maps.Clone(s.Hosts)
-	content.Groups = maps.Clone(s.Groups)
+	content.decodedGroups = maps.Clone(s.decodedGroups)
+	content.encodedGroups = maps.Clone(s.encodedGroups)
 	return &content, nil
 }
 
 // WriteTo implements io.WriterTo.
 func (c *stateContent) WriteTo(writer io.Writer) (int64, error) {
-	groups := slices.SortedFunc(maps.Values(c.Groups), func(a, b *GroupRecord) int { return cmp.Compare(a.ID, b.ID) })
+	groups := c.listRecords()
 	var buffer bytes.Buffer
 	if err := gob.NewEncoder(&buffer).Encode(snapshotContent{Header: encodeJSON(c), Groups: groups}); err != nil {
 		return 0, err
@@ -182,9 +189,9 @@ func (s *State) Restore(reader io.Reader) error {
 	if err := json.Unmarshal(snapshot.Header, &content); err != nil {
 		return fmt.Errorf("decode the header of a catalog snapshot: %w", err)
 	}
-	content.Groups = make(map[wire.GroupID]*GroupRecord, len(snapshot.Groups))
+	content.decodedGroups = make(map[wire.GroupID]*GroupRecord, len(snapshot.Groups))
 	for _, record := range snapshot.Groups {
-		content.Groups[record.ID] = record
+		content.decodedGroups[record.ID] = record
 	}
 	defer s.onChange()
 	s.mutex.Lock()
@@ -193,8 +200,10 @@ func (s *State) Restore(reader io.Reader) error {
 	return nil
 }
 
+// replaceContent takes content, whose decodedGroups holds every record.
 func (s *State) replaceContent(content stateContent) {
 	s.stateContent = content
+	s.encodedGroups, s.destroyedRecords = map[wire.GroupID]encodedRecord{}, fifo.Queue[*GroupRecord]{}
 	s.groupHashes = groupHashes{}
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
 	s.hostSet = newHostSet(s.hostIDs)
@@ -206,12 +215,13 @@ func (s *State) replaceContent(content stateContent) {
 		s.broadcastVersion = max(s.broadcastVersion, record.BroadcastVersion)
 	}
 	s.groupsByHost = map[wire.HostID]map[wire.GroupID]bool{}
-	s.hostsByGroup = make(map[wire.GroupID][]wire.HostID, len(s.Groups))
+	s.hostsByGroup = make(map[wire.GroupID][]wire.HostID, len(s.decodedGroups))
 	s.replicaCounts = map[wire.HostID]int{}
 	s.voterCounts = map[wire.HostID]int{}
-	for _, record := range s.Groups {
+	for _, record := range s.decodedGroups {
 		s.indexGroup(record)
 	}
+	s.encodeDestroyedGroups(0)
 }
 
 // snapshotContent is encoded with gob, because a restart waits for it, and JSON takes 10 µs for each group. So the Go names

@@ -11,7 +11,7 @@ import (
 
 // getGroup returns a copy of the record of id. An id that has no record is pending.
 func (s *State) getGroup(id wire.GroupID) GroupRecord {
-	if record := s.Groups[id]; record != nil {
+	if record := s.findRecord(id, 0); record != nil {
 		return *record
 	}
 	return GroupRecord{ID: id, State: GroupPending}
@@ -20,7 +20,8 @@ func (s *State) getGroup(id wire.GroupID) GroupRecord {
 func (s *State) putGroup(record GroupRecord) {
 	previous := s.getGroup(record.ID)
 	record.Version = s.Version
-	s.Groups[record.ID] = &record
+	s.decodedGroups[record.ID] = &record
+	delete(s.encodedGroups, record.ID)
 	s.indexGroup(&record)
 	for _, host := range previous.Voters {
 		s.voterCounts[host]--
@@ -52,6 +53,9 @@ func (s *State) indexGroup(record *GroupRecord) {
 	}
 	for _, enrollment := range record.Enrollments {
 		hosts = append(hosts, enrollment.Host)
+	}
+	if record.State == GroupDestroyed && len(hosts) == 0 {
+		s.destroyedRecords.Push(record)
 	}
 	if len(record.DestroyedLineages) > 0 {
 		hosts = append(hosts, allHosts)
@@ -162,7 +166,7 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record := s.getGroup(reported.Group)
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.
-		isLate := needsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.Groups[record.ID] == nil
+		isLate := needsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.findRecord(record.ID, 0) == nil
 		if isLate || s.IsCollectingHostReports && record.isUnused() {
 			record.State = GroupCreated
 			record.dropRequest()

@@ -12,7 +12,7 @@ func (s *State) allowsAction(a *action) bool {
 	case actionDecommission:
 		return !s.IsCollectingHostReports // the host may have groups that nobody has reported yet
 	case actionDestroy:
-		record := s.Groups[a.Group]
+		record := s.findRecord(a.Group, 0)
 		return record != nil && (record.State != GroupPending || !s.IsCollectingHostReports)
 	default:
 		return true

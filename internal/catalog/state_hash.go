@@ -24,14 +24,17 @@ func (s *State) HashState() uint64 {
 	}
 	cache := &s.groupHashes
 	if cache.byID == nil {
-		cache.byID = make(map[wire.GroupID]uint64, len(s.Groups))
+		cache.byID = make(map[wire.GroupID]uint64, len(s.decodedGroups))
 	}
 	sum := hashJSON(&s.stateContent)
-	for id, record := range s.Groups {
+	for id, record := range s.decodedGroups {
 		if record.Version > cache.version {
 			cache.byID[id] = hashJSON(record)
 		}
 		sum += cache.byID[id]
+	}
+	for _, encoded := range s.encodedGroups {
+		sum += encoded.hash
 	}
 	cache.version = s.Version
 	return sum | 1

@@ -60,7 +60,7 @@ func (s *State) beginLineage(c *command) {
 		s.mergeNamedHost(&HostRecord{ID: id, State: HostAwaited})
 	}
 	s.beginRound()
-	for _, record := range s.Groups {
+	for _, record := range s.decodedGroups {
 		if len(record.Enrollments) > 0 { // the lost part of the log may have used them
 			changed := *record
 			changed.Enrollments = nil

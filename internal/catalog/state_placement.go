@@ -75,7 +75,7 @@ func (s *State) beginLeaving(id wire.HostID) {
 
 // dropTargetsWith ends the requests to move groups to host, which could never finish.
 func (s *State) dropTargetsWith(host wire.HostID) {
-	for id, record := range s.Groups {
+	for id, record := range s.decodedGroups {
 		if slices.Contains(record.Target, host) {
 			changed := s.getGroup(id)
 			changed.Target = nil
@@ -96,7 +96,7 @@ func (s *State) recommissionHost(a *action) {
 
 func (s *State) isHostNeeded(host wire.HostID) bool {
 	for id := range s.groupsByHost[host] {
-		if s.Groups[id].needsHost(host) {
+		if s.decodedGroups[id].needsHost(host) {
 			return true
 		}
 	}
@@ -158,15 +158,15 @@ type records struct {
 // copyRecords takes the order of the groups from those of an earlier copy, unless there are new ones.
 func (s *State) copyRecords(earlier []*GroupRecord) records {
 	s.mutex.Lock()
-	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports, groups: make([]*GroupRecord, 0, len(s.Groups))}
+	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports, groups: make([]*GroupRecord, 0, len(s.decodedGroups))}
 	for _, record := range earlier {
-		if current := s.Groups[record.ID]; current != nil {
+		if current := s.decodedGroups[record.ID]; current != nil {
 			r.groups = append(r.groups, current)
 		}
 	}
-	hasNewGroups := len(r.groups) < len(s.Groups)
+	hasNewGroups := len(r.groups) < len(s.decodedGroups)
 	if hasNewGroups {
-		r.groups = slices.AppendSeq(r.groups[:0], maps.Values(s.Groups))
+		r.groups = slices.AppendSeq(r.groups[:0], maps.Values(s.decodedGroups))
 	}
 	for _, id := range s.hostIDs {
 		r.hosts = append(r.hosts, s.Hosts[id])

@@ -61,13 +61,14 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	a := &answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
 	addGroups := func(ids iter.Seq[wire.GroupID], since uint64) {
 		for id := range ids {
-			if record := s.Groups[id]; record != nil && record.Version > since {
+			if record := s.findRecord(id, since+1); record != nil {
 				a.Groups = append(a.Groups, record)
 			}
 		}
 	}
 	if s.Epoch > q.Since {
 		addGroups(maps.Keys(s.groupsByHost[allHosts]), q.Since)
+		addGroups(maps.Keys(s.encodedGroups), q.Since)
 	}
 	addGroups(maps.Keys(s.groupsByHost[host]), q.Since)
 	addGroups(slices.Values(q.Groups), 0)
@@ -75,7 +76,8 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 		addGroups(maps.Keys(s.groupsByHost[other]), 0)
 	}
 	if q.AllGroups {
-		addGroups(maps.Keys(s.Groups), q.AllGroupsSince)
+		addGroups(maps.Keys(s.decodedGroups), q.AllGroupsSince)
+		addGroups(maps.Keys(s.encodedGroups), q.AllGroupsSince)
 	}
 	s.addHosts(a, host, q)
 	if q.CountsDestinations {

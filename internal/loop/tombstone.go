@@ -23,7 +23,7 @@ func (l *Loop) compactTombstone(r *replica) {
 	}
 	l.tombstones[r.id] = r.raft.GetHardState()
 	delete(l.replicas, r.id)
-	r.raft.DetachFromSlot()
+	r.raft.ReleaseSlot()
 }
 
 // findReplica returns the stored replica of a group, or nil. It expands a tombstone, until the end of the step or of

@@ -16,6 +16,7 @@ import (
 type batchReceiver struct {
 	hotStates []hotState
 	slots     map[wire.GroupID]int32 // indexes of hotStates
+	freeSlots []int32
 
 	// live holds every batch that is in use, and retainedBytes is the size of their data.
 	live          fifo.Queue[*receivedBatch]

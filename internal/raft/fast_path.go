@@ -86,7 +86,9 @@ func (r *Replica) assignSlot() {
 		x.uncommitted = make(map[uint64]*receivedBatch)
 		x.hotStates = make([]hotState, 1) // slot zero stands for every unknown group
 	}
-	if x.slots[r.group] == 0 {
+	if last := len(x.freeSlots) - 1; x.slots[r.group] == 0 && last >= 0 {
+		x.slots[r.group], x.freeSlots = x.freeSlots[last], x.freeSlots[:last]
+	} else if x.slots[r.group] == 0 {
 		x.slots[r.group] = int32(len(x.hotStates))
 		x.hotStates = append(x.hotStates, hotState{})
 	}

@@ -61,10 +61,21 @@ func (r *Replica) SetDeletionUnreported(isUnreported bool) {
 	r.state.DeletionUnreported = isUnreported
 }
 
-// DetachFromSlot drops the host's reference to a stopped replica. The slot stays reserved for the group, because a
-// received batch may still name it.
-func (r *Replica) DetachFromSlot() {
-	if receiver := &r.environment.receiver; receiver.slots[r.group] != 0 {
-		receiver.hotStates[receiver.slots[r.group]] = hotState{}
+// ReleaseSlot drops the host's reference to a stopped replica, and frees its slot for another group.
+func (r *Replica) ReleaseSlot() {
+	x := &r.environment.receiver
+	slot := x.slots[r.group]
+	if slot == 0 {
+		return
 	}
+	for _, b := range x.live.GetItems() {
+		for i := range b.records {
+			if b.records[i].slot == slot {
+				b.records[i].slot = 0 // or its commit would reach the slot's next group
+			}
+		}
+	}
+	x.hotStates[slot], r.slot = hotState{}, 0
+	delete(x.slots, r.group)
+	x.freeSlots = append(x.freeSlots, slot)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -14,11 +15,11 @@ func (s *script) getCatalogState(id wire.HostID) *catalog.State {
 func TestLifecycle_DivergedCatalogReplicaRebuildsItself(t *testing.T) {
 	runScript(t, getCatalogSettings(3, 3), 2, func(s *script) {
 		state := s.getCatalogState(3)
-		state.Groups[99] = &catalog.GroupRecord{ID: 99, Version: state.Version + 1}
+		state.PastMembers = append(state.PastMembers, 99)
 		s.crashHosts(2) // a restart causes a check
 		s.getHost(2).start()
 		s.waitUntil(10*electionTimeout, "the rebuild", func() bool {
-			return state.Groups[99] == nil && s.findUnsettledMember(s.catalog) == ""
+			return !slices.Contains(state.PastMembers, 99) && s.findUnsettledMember(s.catalog) == ""
 		})
 	})
 }

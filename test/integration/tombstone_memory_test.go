@@ -15,8 +15,8 @@ import (
 
 // The test is not parallel, because it measures the heap of the process.
 func TestDestroyedGroupLeavesOnlyItsTombstone(t *testing.T) {
-	// Every host is a member of the catalog, whose record takes a third of the bound.
-	const hostCount, groupCount, maxBytesPerGroup = 3, 1000, 1800
+	// Every host is a member of the catalog, whose record takes a quarter of the bound.
+	const hostCount, groupCount, maxBytesPerGroup = 3, 1000, 950
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", hostCount, 0)
 		c.usesCallback = true
