@@ -24,12 +24,14 @@ type DelayFunc func() time.Duration
 type segment struct {
 	data       []byte
 	deliveryAt time.Time
-	err        error // of the read that returned an inbound segment
+	released   <-chan struct{} // if not nil, closed at deliveryAt
+	err        error           // of the read that returned an inbound segment
 }
 
 // connection delays the data of a socket. While no fault is active, Read and Write go straight to the socket.
 type connection struct {
 	net.Conn
+	distance *Distance // if not nil, it times the outbound segments
 
 	readMutex        sync.Mutex
 	drawInboundDelay DelayFunc // called by Read, or by receiveSegments while that runs
@@ -51,6 +53,10 @@ type connection struct {
 
 // AddDelays delays the data of socket, and its close. A delayed segment blocks the bytes behind it.
 func AddDelays(socket net.Conn, outbound, inbound DelayFunc) net.Conn {
+	return newConnection(socket, outbound, inbound)
+}
+
+func newConnection(socket net.Conn, outbound, inbound DelayFunc) *connection {
 	return &connection{
 		Conn: socket, drawOutboundDelay: outbound, drawInboundDelay: inbound, changed: make(chan struct{}),
 	}
@@ -197,7 +203,9 @@ func (c *connection) enqueueLocked(data []byte) bool {
 	if delay == 0 && !c.isFlushing {
 		return false
 	}
-	c.queue = append(c.queue, segment{data: bytes.Clone(data), deliveryAt: time.Now().Add(delay)})
+	deliveryAt := time.Now().Add(delay)
+	c.queue = append(c.queue,
+		segment{data: bytes.Clone(data), deliveryAt: deliveryAt, released: c.distance.scheduleRelease(deliveryAt)})
 	c.queuedBytes += len(data)
 	if !c.isFlushing {
 		c.isFlushing = true
@@ -213,7 +221,7 @@ func (c *connection) flushQueue() {
 		next, err := c.queue[0], c.writeError
 		c.queue[0], c.queue = segment{}, c.queue[1:]
 		c.mutex.Unlock()
-		time.Sleep(time.Until(next.deliveryAt))
+		c.distance.waitForDelivery(next)
 		if err == nil {
 			// The caller's deadline applied to its Write, which has returned. This one releases the goroutine if the
 			// peer never reads.

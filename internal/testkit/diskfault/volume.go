@@ -1,0 +1,49 @@
+package diskfault
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// MountVolume returns inner with the timing of device.
+func MountVolume(inner vfs.FS, device *volume.Volume) vfs.FS { return volumeFS{inner, device} }
+
+type volumeFS struct {
+	vfs.FS
+	device *volume.Volume
+}
+
+func (v volumeFS) Create(path string) (vfs.File, error) { return v.wrapFile(v.FS.Create(path)) }
+
+func (v volumeFS) Open(path string) (vfs.File, error) { return v.wrapFile(v.FS.Open(path)) }
+
+func (v volumeFS) SyncDirectory(path string) error {
+	return v.device.SyncDirectory(func() error { return v.FS.SyncDirectory(path) })
+}
+
+func (v volumeFS) MeasureSpace(path string) (vfs.Space, error) { return vfs.MeasureSpace(v.FS, path) }
+
+func (v volumeFS) wrapFile(inner vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return volumeFile{inner, v.device.NewFile()}, nil
+}
+
+type volumeFile struct {
+	vfs.File
+	blocks *volume.File
+}
+
+func (f volumeFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	f.blocks.RecordWrite(offset, count)
+	return count, err
+}
+
+func (f volumeFile) Sync() error { return f.blocks.Sync(f.File.Sync) }
+
+func (f volumeFile) Close() error {
+	f.blocks.Close()
+	return f.File.Close()
+}
