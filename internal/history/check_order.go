@@ -51,7 +51,7 @@ func (g *groupChecker) checkLinearizability() {
 
 	events = slices.DeleteFunc(events, event.isRead)
 	events = g.appendKeyReads(events)
-	if len(events) > writeCount {
+	if len(events) > writeCount || slices.ContainsFunc(g.requests, func(r requestRecord) bool { return r.writeValue != 0 }) {
 		g.checkKeys(events)
 	}
 	g.checkSampledKey(events)
@@ -107,6 +107,28 @@ func (g *groupChecker) checkKeys(events []event) {
 			end++
 		}
 		g.checkRealTimeOrder(events[start:end])
+		g.checkModifiedVersions(events[start:end])
+	}
+}
+
+// checkModifiedVersions verifies that each write of one key, of a list sorted by position, has modified the result of
+// the write before it. It may name a later index only if that is in a range which no local replica applied.
+func (g *groupChecker) checkModifiedVersions(events []event) {
+	var previous uint64
+	for _, current := range events {
+		if current.isRead() {
+			continue
+		}
+		if write := &g.requests[current.request]; write.writeValue != 0 && write.index == current.getIndex() {
+			g.findings[RuleReadValue].Checked++
+			modified := write.writeValue - 1
+			isSkipped := previous < modified && modified < write.index && !g.isCovered(modified)
+			if modified != previous && !isSkipped {
+				g.addViolation(RuleReadValue, write.index, "%s modified the value of index %d, but the previous write has index %d",
+					g.describeRequest(write), modified, previous)
+			}
+		}
+		previous = current.getIndex()
 	}
 }
 

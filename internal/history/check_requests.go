@@ -22,12 +22,15 @@ type requestRecord struct {
 	start, end Time // of the Committed attempt; without one, end is when the client stopped waiting
 	index      uint64
 	// termOrValue is the term of a Committed write, or the value of a successful read.
-	termOrValue      uint64
+	termOrValue uint64
+	// writeValue is the Attempt.Value of a Committed write.
+	writeValue       uint64
 	checksum, worker uint32
 	host             int32
 	applyCount       uint32
 	outcomeCounts    [NoReply + 1]uint32
 	status           requestStatus
+	class            uint8
 	read, unmeasured bool
 	hasSession       bool
 	repeated         bool // this record is, or has, an element of groupChecker.repeatedCommits
@@ -67,7 +70,7 @@ func (g *groupChecker) describeRequest(r *requestRecord) string {
 func (g *groupChecker) addRequest(request Request) {
 	g.requests = append(g.requests, requestRecord{
 		id: request.ID, intended: request.Intended, firstStart: minTime, checksum: request.Checksum,
-		worker: request.Worker, read: request.Read, unmeasured: request.Unmeasured,
+		worker: request.Worker, read: request.Read, unmeasured: request.Unmeasured, class: request.Class,
 	})
 }
 
@@ -94,7 +97,7 @@ func (g *groupChecker) addAttempt(request *requestRecord, attempt Attempt) {
 	}
 	request.status, request.host = statusCommitted, int32(attempt.Host)
 	request.start, request.end = attempt.Start, attempt.End
-	request.index, request.termOrValue = attempt.Index, attempt.Term
+	request.index, request.termOrValue, request.writeValue = attempt.Index, attempt.Term, attempt.Value
 	if request.read {
 		request.termOrValue = attempt.Value
 	}
@@ -113,7 +116,7 @@ func (g *groupChecker) addSessionAttempt(request *requestRecord, attempt Attempt
 	case attempt.Outcome != Committed:
 	case request.status != statusCommitted:
 		request.status, request.host, request.end = statusCommitted, int32(attempt.Host), attempt.End
-		request.index, request.termOrValue = attempt.Index, attempt.Term
+		request.index, request.termOrValue, request.writeValue = attempt.Index, attempt.Term, attempt.Value
 	default:
 		g.findings[RuleCommittedEntry].Checked++
 		request.end = min(request.end, attempt.End)

@@ -44,3 +44,24 @@ func TestEveryReplyInASessionIsChecked(t *testing.T) {
 		}},
 	})
 }
+
+func TestWriteMustModifyThePreviousWrite(t *testing.T) {
+	modifyVersion := func(selectVersion func(first, second Entry) uint64) func(*fixture) {
+		return func(f *fixture) {
+			first, second := f.commitWrite(1), f.commitWrite(1)
+			f.commitWrite(2)
+			write := f.beginWrite(1)
+			entry := f.appendEntry(write.entry)
+			f.recordAttempt(write.Ticket, Attempt{
+				Outcome: Committed, Index: entry.Index, Term: entry.Term, HasSession: true, Value: 1 + selectVersion(first, second),
+			})
+		}
+	}
+	failed := []Rule{RuleReadValue}
+	runCases(t, 1, []historyCase{
+		{name: "previous write", record: modifyVersion(func(_, second Entry) uint64 { return second.Index })},
+		{name: "lost update", failed: failed, record: modifyVersion(func(first, _ Entry) uint64 { return first.Index })},
+		{name: "initial value", failed: failed, record: modifyVersion(func(_, _ Entry) uint64 { return 0 })},
+		{name: "another key", failed: failed, record: modifyVersion(func(_, second Entry) uint64 { return second.Index + 1 })},
+	})
+}

@@ -15,6 +15,7 @@ type Operation struct {
 	Intended, End   Time // End is the reply of the Committed attempt, or when the client stopped waiting
 	Read, Committed bool
 	OutcomeCounts   [NoReply + 1]uint32 // attempts by Outcome
+	Class           uint8
 }
 
 // Operations holds the client's view of one group.
@@ -30,7 +31,7 @@ func (o *Operations) IterateMeasured() iter.Seq[Operation] {
 		for i := range o.requests {
 			r := &o.requests[i]
 			if !r.unmeasured && !yield(Operation{r.intended, r.end, r.read, r.status == statusCommitted,
-				r.outcomeCounts}) {
+				r.outcomeCounts, r.class}) {
 				return
 			}
 		}

@@ -26,6 +26,9 @@ const (
 	sessionFlag   = 8
 )
 
+// classShift is the position of a request's Class, above its Worker and the flag Unmeasured.
+const classShift = 33
+
 // Request is one write or linearizable read, which a client attempts until it succeeds or is abandoned.
 type Request struct {
 	ID         uint64 // of a write: nonzero and unique in the run; source<<40 | counter encodes best
@@ -33,6 +36,7 @@ type Request struct {
 	Worker     uint32 // the key
 	Checksum   uint32 // of a write's payload
 	Intended   Time   // when the load schedule issues the request
+	Class      uint8  // of traffic, for the figures
 	Read       bool
 	Unmeasured bool // checked, but excluded from the counts and latencies
 }
@@ -47,7 +51,8 @@ type Attempt struct {
 	// Index and Term identify the entry of a Committed write. For a successful read, Index is 0 or an index that the
 	// replica had applied after the read barrier.
 	Index, Term uint64
-	// Value is the result of a successful read: the index of the worker's latest applied write.
+	// Value is the result of a successful read: the index of the worker's latest applied write. For a Committed write
+	// it is 0, or 1 + the index of the write whose result this one has modified.
 	Value uint64
 	// Unapplied marks a Committed write whose call ended before the entry was applied. It does not end the request.
 	Unapplied bool
@@ -72,7 +77,7 @@ func (r *Recorder) BeginRequest(request Request) Ticket {
 		buffer = s.requestIDs.appendTagAndID(buffer, recordWrite, request.ID)
 		buffer = binary.LittleEndian.AppendUint32(buffer, request.Checksum)
 	}
-	workerAndFlag := uint64(request.Worker) << 1
+	workerAndFlag := uint64(request.Class)<<classShift | uint64(request.Worker)<<1
 	if request.Unmeasured {
 		workerAndFlag |= 1
 	}
@@ -89,7 +94,7 @@ func (c *codec) readRequest(d *decoder, tag byte) Request {
 	}
 	workerAndFlag := d.readUvarint()
 	request.Worker, request.Unmeasured = uint32(workerAndFlag>>1), workerAndFlag&1 != 0
-	request.Intended = c.readTime(d)
+	request.Class, request.Intended = uint8(workerAndFlag>>classShift), c.readTime(d)
 	c.requestCount++
 	return request
 }
