@@ -155,7 +155,7 @@ func newFleetMachineCommand() *cobra.Command {
 	flags.Var(newStringListValue(&membership.Machines), "machines", "name or address of every machine, in index order")
 	flags.Var(newDecimalValue(&membership.Index, 0), "index", "this machine's index in --machines, from 0")
 	flags.Var(newDecimalValue(&membership.BasePort, 7400), "base-port",
-		"lowest TCP port; each host uses two, all below 16384")
+		"lowest TCP port; each host uses two, or three with state, all below 16384")
 	flags.StringVar(&startAt, "start-at", "", "time 0, in RFC 3339 format or as Unix seconds")
 	flags.BoolVar(&membership.DefersCheck, "defer-check", false, "keep the history, and check it when the command is repeated")
 	flags.StringVar(&faultTimesPath, "fault-times", "", "JSON file with the real times of the external faults")

@@ -14,7 +14,24 @@ import (
 // portLimit keeps a fleet's ports below every system's range of ephemeral ports.
 const portLimit = 16384
 
-// reserveLoopbackAddresses gives each host two free loopback ports. They stay reserved, also while their host is down,
+// countHostPorts returns the number of ports on which each host listens.
+func (m *machine) countHostPorts() int {
+	if m.Scenario.State.Objects > 0 {
+		return 3
+	}
+	return 2
+}
+
+// buildAddresses calls getAddress with each offset below countHostPorts.
+func (m *machine) buildAddresses(getAddress func(offset int) string) node.Addresses {
+	addresses := node.Addresses{Peer: getAddress(0), Client: getAddress(1)}
+	if m.Scenario.State.Objects > 0 {
+		addresses.Objects = getAddress(2)
+	}
+	return addresses
+}
+
+// reserveLoopbackAddresses gives each host its free loopback ports. They stay reserved, also while their host is down,
 // until release is called.
 func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
 	var releases []func()
@@ -23,7 +40,7 @@ func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
 			releasePort()
 		}
 	}
-	addresses := make([]string, 2*m.placement.CountHosts())
+	addresses := make([]string, m.countHostPorts()*m.placement.CountHosts())
 	for index := range addresses {
 		address, releasePort, err := loopback.ReserveAddress()
 		if err != nil {
@@ -33,20 +50,20 @@ func (m *machine) reserveLoopbackAddresses() (release func(), err error) {
 		addresses[index] = address
 	}
 	m.getAddresses = func(host int) node.Addresses {
-		return node.Addresses{Peer: addresses[2*host], Client: addresses[2*host+1]}
+		return m.buildAddresses(func(offset int) string { return addresses[m.countHostPorts()*host+offset] })
 	}
 	m.getListenAddresses = m.getAddresses
 	return release, nil
 }
 
-// assignAddresses gives each host two ports from the base port up. Machines with the same name get separate ranges. A
+// assignAddresses gives each host its ports from the base port up. Machines with the same name get separate ranges. A
 // machine listens on all interfaces, unless its name is a loopback address.
 func (m *machine) assignAddresses(membership Membership) error {
 	names := membership.Machines
 	if index := slices.Index(names, ""); index >= 0 {
 		return fmt.Errorf("machines has an empty name at index %d", index)
 	}
-	portCount := 2 * (m.placement.GetSlot(m.placement.CountHosts()-1) + 1)
+	portCount := m.countHostPorts() * (m.placement.GetSlot(m.placement.CountHosts()-1) + 1)
 	firstPorts, nameCounts := make([]int, len(names)), map[string]int{}
 	for machine, name := range names {
 		firstPorts[machine] = membership.BasePort + nameCounts[name]*portCount
@@ -57,8 +74,8 @@ func (m *machine) assignAddresses(membership Membership) error {
 			membership.BasePort, lastPort, portLimit-1)
 	}
 	formatAddresses := func(name string, host int) node.Addresses {
-		port := firstPorts[m.placement.GetMachine(host)] + 2*m.placement.GetSlot(host)
-		return node.Addresses{Peer: formatAddress(name, port), Client: formatAddress(name, port+1)}
+		port := firstPorts[m.placement.GetMachine(host)] + m.countHostPorts()*m.placement.GetSlot(host)
+		return m.buildAddresses(func(offset int) string { return formatAddress(name, port+offset) })
 	}
 	m.getAddresses = func(host int) node.Addresses { return formatAddresses(names[m.placement.GetMachine(host)], host) }
 	m.getListenAddresses = m.getAddresses

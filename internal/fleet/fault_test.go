@@ -83,6 +83,11 @@ var faultCases = []faultCase{{
 	fields: `"managed": true, "dead_host_timeout_s": 1, "faults": [{"at_s": 0.1, "kind": "add_hosts", "hosts": [3, 4]},
 		{"at_s": 0.5, "kind": "decommission", "hosts": [0]}, {"at_s": 1, "kind": "host_loss", "hosts": [2]}]`,
 }, {
+	name: "objects across a power loss, a wipe and moves", checksP5: true, positiveExtras: []string{"replicas_added"},
+	fields: objectFields + `, "managed": true, "tls": true, "volume": {"sync_ms": 1},
+		"faults": [{"at_s": 0.3, "kind": "power_loss", "hosts": [2]}, {"at_s": 1.5, "kind": "wipe", "hosts": [1]},
+		{"at_s": 2, "kind": "add_hosts", "hosts": [3]}]`,
+}, {
 	name: "zone loss", positiveExtras: []string{"rejoin_ms"},
 	fields: `"managed": true, "zones": 3, "faults": [{"at_s": 0.5, "kind": "zone_loss", "hosts": [1], "duration_s": 1}]`,
 }}

@@ -129,9 +129,11 @@ func (m *machine) selectHistoryParent() string {
 	// The hottest machine of a fleet has several times the average load.
 	const requestBytes, applyBytes, skew = 30, 10, 8
 	var totalBytes float64
-	for _, phase := range m.Scenario.Phases {
-		totalBytes += float64(phase.Duration) *
-			(phase.GetOperationRate()*requestBytes + phase.Rate*applyBytes*float64(m.Scenario.Replicas))
+	for _, class := range m.Scenario.ListLoadClasses() {
+		for _, phase := range m.Scenario.SelectLoad(class).Phases {
+			totalBytes += float64(phase.Duration) *
+				(phase.GetOperationRate()*requestBytes + phase.Rate*applyBytes*float64(m.Scenario.Replicas))
+		}
 	}
 	if totalBytes*min(1, skew/float64(m.count)) < float64(measureSharedMemory())/4 {
 		return sharedMemoryDirectory

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"fmt"
-	"math"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -13,12 +12,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
-
-// The sizing of the client processes: one for each clientRate operations a second, as far as the cores allow.
-const clientRate, minClientCores, maxClientCores = 30_000, 2, 4
-
-// workersPerProcess keeps the connections of workers with their own clients within a common limit of descriptors.
-const workersPerProcess = 4000
 
 // listCorePools returns the cores of each local host, followed by those of the clients. Empty means not pinned.
 func (m *machine) listCorePools() ([][]int, error) {
@@ -48,7 +41,8 @@ func (m *machine) createSupervisors() {
 		IsOffLoopback: m.isOffLoopback, HistoryDirectory: filepath.Join(m.historyDirectory, "records"),
 	}
 	for index, host := range m.hosts {
-		l := launch{name: fmt.Sprintf("host-%d", host), config: base, cores: m.corePools[index]}
+		l := launch{name: fmt.Sprintf("host-%d", host), config: base, cores: m.corePools[index], executable: m.hostExecutable}
+		l.config.IsPreviousRelease = m.previousExecutable != "" && host < m.Scenario.Hosts
 		if len(l.cores) == 0 {
 			// Many runtimes that each size themselves for the whole machine would waste threads and memory.
 			l.maxProcs = min(max(2, runtime.NumCPU()/len(m.hosts)), runtime.NumCPU())
@@ -68,7 +62,9 @@ func (m *machine) createSupervisors() {
 		})
 	}
 	if m.Scenario.Load != scenario.LoadEmbedded {
-		m.createClientSupervisors(base)
+		for _, class := range m.Scenario.ListLoadClasses() {
+			m.createClientSupervisors(base, class)
+		}
 	}
 }
 
@@ -80,28 +76,4 @@ func (m *machine) assignEmbeddedLoad(host int, groups []int) (assignments []work
 		}
 	}
 	return assignments
-}
-
-func (m *machine) createClientSupervisors(base node.Config) {
-	cores := m.corePools[len(m.hosts)]
-	coreCount := runtime.NumCPU() - m.CoresPerHost*len(m.hosts)
-	rate := m.Scenario.GetPeakRate() * float64(len(m.drivenGroups)) / float64(m.Scenario.Groups)
-	clientCount := max(1, min(int(math.Ceil(rate/clientRate)), coreCount/minClientCores))
-	if m.Scenario.Load == scenario.LoadWorkers {
-		workerCount := m.Scenario.Workers * len(m.drivenGroups) / m.Scenario.Groups
-		clientCount = max(clientCount, (workerCount+workersPerProcess-1)/workersPerProcess)
-	}
-	clientCount = min(clientCount, len(m.drivenGroups))
-	for client := range clientCount {
-		l := launch{name: fmt.Sprintf("client-%d", client), config: base, cores: cores}
-		l.maxProcs = min(max(coreCount/clientCount, 1), maxClientCores)
-		var groups []int
-		for index := client; index < len(m.drivenGroups); index += clientCount {
-			groups = append(groups, m.drivenGroups[index])
-			l.config.Assignments = append(l.config.Assignments,
-				workload.Assignment{Group: m.drivenGroups[index], PartCount: 1})
-		}
-		l.config.AddressBook = m.buildAddressBook(groups)
-		m.supervisors = append(m.supervisors, &supervisor{machine: m, launch: l})
-	}
 }

@@ -22,6 +22,8 @@ import (
 const (
 	// localStepTimeout bounds the setup and the catching up of a run whose times are not fixed in advance.
 	localStepTimeout = 2 * time.Minute
+	// minCreationRate, in bytes of objects a second, extends the setup's timeout.
+	minCreationRate = 10 << 20
 	// localStartDelay lets every process learn time 0 before it comes.
 	localStartDelay = 100 * time.Millisecond
 	// The times before a fixed time 0 at which a machine renews the leases, and takes its idle samples.
@@ -31,6 +33,7 @@ const (
 // setupExtraNames names the time from the start of a machine's processes to the end of each step of the setup.
 var setupExtraNames = map[node.Step]string{
 	node.StepInitialize: "initialized_ms", node.StepForm: "formed_ms", node.StepPrepare: "prepared_ms",
+	node.StepCreateObjects: "objects_created_ms",
 }
 
 // machine runs one machine's share of a scenario.
@@ -44,6 +47,8 @@ type machine struct {
 	clusterID, dataDirectory, historyDirectory string
 	getAddresses, getListenAddresses           func(host int) node.Addresses
 	isOffLoopback                              bool
+	// These are empty unless the scenario needs them; see findHostExecutables.
+	hostExecutable, previousExecutable string
 	// livenessPipe, if not nil, is inherited by every child process.
 	livenessPipe *os.File
 
@@ -66,7 +71,7 @@ func newMachine(options Options, index, count int) (*machine, error) {
 		hosts: placement.ListHosts(index), drivenGroups: placement.ListDrivenGroups(index),
 	}
 	m.corePools, err = m.listCorePools()
-	return m, err
+	return m, errors.Join(err, m.findHostExecutables())
 }
 
 // run runs the scenario, unless an earlier process has finished it. If startAt is zero, time 0 is the end of the setup.
@@ -195,6 +200,12 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 		deadline = history.Now().Add(localStepTimeout)
 	}
 	steps := []node.Step{node.StepForm, node.StepPrepare}
+	if state := m.Scenario.State; state.Objects > 0 {
+		steps = slices.Insert(steps, 1, node.StepCreateObjects)
+		if isLocal {
+			deadline = deadline.Add(time.Duration(int64(state.Objects)*int64(state.ObjectBytes)/minCreationRate) * time.Second)
+		}
+	}
 	// Faults begin at time 0, and the setup never runs after that, so no restart or wipe initializes the cluster again.
 	if slices.Contains(m.hosts, 0) && !m.journal.hasInitialized() {
 		steps = slices.Insert(steps, 0, node.StepInitialize)

@@ -39,6 +39,8 @@ type launch struct {
 	cores  []int
 	// maxProcs, if positive, is the default of GOMAXPROCS.
 	maxProcs int
+	// executable, if not empty, replaces this process's own.
+	executable string
 }
 
 // process is one incarnation of a child process.
@@ -57,6 +59,12 @@ func (m *machine) startProcess(l launch) (*process, error) {
 	command, err := newSelfCommand(NodeSubcommand)
 	if err != nil {
 		return nil, err
+	}
+	if l.config.IsPreviousRelease {
+		l.executable = m.previousExecutable
+	}
+	if l.executable != "" {
+		command.Path, command.Args[0] = l.executable, l.executable
 	}
 	if l.maxProcs > 0 {
 		// The last value of a variable wins, so the user's environment has priority.

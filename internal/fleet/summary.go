@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -25,7 +26,7 @@ func (m *machine) describeRun() report.Run {
 			Outages: append(m.listScheduledOutages(), observed.outages...), Stalls: observed.stalls,
 		},
 		Name: s.Name, Machine: m.index, MachineCount: m.count, ReplicaCount: s.Replicas,
-		Samples: observed.samples, Violations: observed.violations,
+		Samples: observed.samples, Violations: observed.violations, Classes: s.ListClassNames(),
 	}
 	if len(s.Faults) > 0 {
 		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), observed.faultsEnd)
@@ -44,7 +45,7 @@ func (m *machine) describeRun() report.Run {
 		}
 	}
 	for _, phase := range s.Phases {
-		name := fmt.Sprintf("%.0f/s", phase.Rate)
+		name := cmp.Or(phase.Name, fmt.Sprintf("%.0f/s", phase.Rate))
 		run.Phases = append(run.Phases, report.Phase{Name: name, Duration: phase.Duration.Duration()})
 	}
 	for _, window := range s.ListWindows() {

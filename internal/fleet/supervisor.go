@@ -50,6 +50,8 @@ func (s *supervisor) countEvent(event scenario.Event) {
 		s.suspendCount++
 	case scenario.Resume:
 		s.suspendCount--
+	case scenario.Restart:
+		s.launch.config.IsPreviousRelease = s.launch.config.IsPreviousRelease && !event.Window.Fault.IsUpgrade
 	}
 }
 
@@ -143,7 +145,7 @@ func (s *supervisor) injectCrash(ctx context.Context, window scenario.Window) er
 	}
 	switch window.Fault.Kind {
 	case scenario.Wipe:
-		return os.RemoveAll(s.launch.config.DataDirectory)
+		return removeDirectories(s.launch.config.DataDirectory, s.launch.config.GetDatabaseDirectory())
 	case scenario.Rollback:
 		backup := s.getBackup(window)
 		if _, err := os.Stat(backup.Directory); err != nil && s.machine.isResumed {

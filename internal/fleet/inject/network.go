@@ -59,6 +59,8 @@ type Dialer struct {
 	Scenario *scenario.Scenario
 	Host     int
 	Clock    Clock
+	// ZoneDistance, if not nil, delays what the host sends to other zones. Its peers must then use NewZoneListener.
+	ZoneDistance *netfault.Distance
 
 	linkCount atomic.Uint64
 }
@@ -73,10 +75,16 @@ func (d *Dialer) newLink(from, to int) *link {
 	return l
 }
 
-// DialPeer connects to host peer at address. It returns the plain TCP connection if no fault affects the two hosts.
+// DialPeer connects to host peer at address. It returns the plain TCP connection if no delay or fault affects the
+// two hosts.
 func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (net.Conn, error) {
 	outbound, inbound := d.newLink(d.Host, peer), d.newLink(peer, d.Host)
-	if delay := computeDelay(d.Clock(), initialConnectTimeout, outbound, inbound); delay > 0 {
+	delay := computeDelay(d.Clock(), initialConnectTimeout, outbound, inbound)
+	isOtherZone := d.Scenario.GetZone(d.Host) != d.Scenario.GetZone(peer)
+	if isOtherZone {
+		delay += d.Scenario.ZoneRoundTrip.Duration()
+	}
+	if delay > 0 {
 		select {
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -84,6 +92,9 @@ func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (net.Co
 		}
 	}
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil && d.ZoneDistance != nil {
+		socket, err = d.sendPreamble(socket, isOtherZone)
+	}
 	if err != nil || len(outbound.faults)+len(inbound.faults) == 0 {
 		return socket, err
 	}

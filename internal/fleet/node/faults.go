@@ -20,6 +20,7 @@ func (h *host) startFaults(ctx context.Context) {
 			}
 		}()
 	}
+	h.startFinalization(ctx)
 	if h.isOperator() && h.Scenario.HasPlacementFaults() {
 		h.startOperator(ctx)
 	}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -20,7 +21,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
-	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/scheduler"
@@ -36,10 +36,17 @@ type host struct {
 	logger        *slog.Logger
 	raft          *termraft.Host
 	service       *scheduler.Service
-	server        *scheduler.Server
+	servers       []*remote.Server
 	initialShards map[termraft.GroupID]*scheduler.Shard
 	// isOpen is closed when the groups have started, and hasRejoined when a restarted host has caught up.
 	isOpen, hasRejoined chan struct{}
+
+	// database is nil unless the store is scenario.StorePebble.
+	database Database
+	// objectQueriers maps the *scheduler.StateMachine of each replica to the objectQuerier of the same replica.
+	objectQueriers sync.Map
+	// isFinalized is closed when this host has finalized the upgrade. It is nil if that is not its task.
+	isFinalized chan struct{}
 
 	ranking      atomic.Pointer[ranking]
 	measurements measurements
@@ -56,11 +63,14 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := h.openStateStore(); err != nil {
+		return nil, err
+	}
 	// A host that restarts during a disk_error fault cannot open its directory until the fault ends.
 	hasDiskErrors := len(n.Scenario.SelectFaults(n.Host, scenario.DiskError)) > 0
-	h.raft, err = termraft.Open(config)
+	err = h.openLibrary(config)
 	for hasDiskErrors && errors.Is(err, syscall.EIO) && sleepFor(ctx, pollInterval) {
-		h.raft, err = termraft.Open(config)
+		err = h.openLibrary(config)
 	}
 	if err != nil {
 		return nil, err
@@ -90,6 +100,19 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	return h, nil
 }
 
+// openLibrary calls termraft.Open, which closes config.Listener if it fails.
+func (h *host) openLibrary(config termraft.Config) (err error) {
+	if h.distance != nil {
+		listener, err := net.Listen("tcp", config.ListenAddr)
+		if err != nil {
+			return err
+		}
+		config.ListenAddr, config.Listener = "", inject.NewZoneListener(listener, h.distance)
+	}
+	h.raft, err = termraft.Open(config)
+	return err
+}
+
 func (h *host) buildConfig() (termraft.Config, error) {
 	s := h.Scenario
 	config := termraft.Config{
@@ -108,7 +131,7 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	} else if h.isSpare() {
 		config.OnUnknownGroup = h.joinGroup
 	}
-	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock}
+	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock, ZoneDistance: h.distance}
 	config.Dial = func(ctx context.Context, peer termraft.HostID, address string) (net.Conn, error) {
 		return dialer.DialPeer(ctx, workload.GetHostIndex(peer), address)
 	}
@@ -121,6 +144,9 @@ func (h *host) buildConfig() (termraft.Config, error) {
 		signals := make(chan os.Signal, 1)
 		signal.Notify(signals, PowerLossSignal)
 		go h.cutPowerOnSignal(signals, disk)
+	}
+	if h.volume != nil {
+		config.FS = diskfault.MountVolume(config.FS, h.volume)
 	}
 	config.FS = inject.WrapFS(config.FS, s, h.Host, h.readClock)
 	var err error
@@ -138,10 +164,6 @@ func (h *host) cutPowerOnSignal(signals <-chan os.Signal, disk *diskfault.Disk) 
 	extra := report.Extra{Name: "power_loss_lost_bytes", Value: float64(lostBytes), Merge: report.MergeSum}
 	h.sendMessage(Message{Progress: &Progress{Incarnation: -h.Incarnation, Extras: []report.Extra{extra}}})
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-}
-
-func (h *host) sendViolation(promise, detail string) {
-	h.sendMessage(Message{Violation: &history.Violation{Promise: promise, Detail: detail}})
 }
 
 func (h *host) isSpare() bool { return h.Host >= h.Scenario.Hosts }
@@ -185,20 +207,30 @@ func (h *host) serveClients(tlsConfig *tls.Config) error {
 	if h.Scenario.Load == scenario.LoadEmbedded {
 		return nil
 	}
-	listener, err := net.Listen("tcp", h.Listen.Client)
+	var authorize func(context.Context, net.Conn) error
+	if tlsConfig == nil && h.IsOffLoopback {
+		authorize = access.AllowConnection
+	}
+	err := h.startServer(h.service.NewServer(scheduler.ServerOptions{Authorize: authorize}), h.Listen.Client, tlsConfig)
+	if err != nil || h.Listen.Objects == "" {
+		return err
+	}
+	options := remote.ServerOptions{Authorize: authorize, FindReplica: h.findObjectReplica, Logger: h.logger}
+	return h.startServer(remote.NewServer(h.raft, options), h.Listen.Objects, tlsConfig)
+}
+
+func (h *host) startServer(server *remote.Server, address string, tlsConfig *tls.Config) error {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
 	}
-	var options scheduler.ServerOptions
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
-	} else if h.IsOffLoopback {
-		options.Authorize = access.AllowConnection
 	}
-	h.server = h.service.NewServer(options)
+	h.servers = append(h.servers, server)
 	go func() {
-		if err := h.server.Serve(listener); err != nil {
-			h.sendViolation("fleet", fmt.Sprintf("host %d: serve clients: %v", h.Host, err))
+		if err := server.Serve(listener); err != nil {
+			h.sendViolation("fleet", fmt.Sprintf("host %d: serve clients at %s: %v", h.Host, address, err))
 		}
 	}()
 	return nil
@@ -208,6 +240,9 @@ func (h *host) serveClients(tlsConfig *tls.Config) error {
 func (h *host) settle(ctx context.Context) error {
 	if h.placement.IsReplaced(h.Host) {
 		return nil
+	}
+	if err := h.waitForFinalization(ctx); err != nil {
+		return err
 	}
 	remaining, err := h.listFinalGroups(ctx)
 	if err != nil {
@@ -242,15 +277,23 @@ func (h *host) settle(ctx context.Context) error {
 
 // close moves the clients and the leaderships to other hosts, and stops the host.
 func (h *host) close() {
-	if h.server != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), 2*h.Scenario.ElectionTimeout.Duration())
-		defer cancel()
-		if err := h.server.Shutdown(ctx); err != nil {
-			h.logger.Warn("clients were still connected at shutdown", "error", err)
-		}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*h.Scenario.ElectionTimeout.Duration())
+	defer cancel()
+	var shutdowns sync.WaitGroup
+	for _, server := range h.servers {
+		shutdowns.Go(func() {
+			if err := server.Shutdown(ctx); err != nil {
+				h.logger.Warn("clients were still connected at shutdown", "error", err)
+			}
+		})
 	}
+	shutdowns.Wait()
 	// Close reports a stuck job or a failed disk, which the scenario may have asked for.
-	if err := h.raft.Close(); err != nil {
+	err := h.raft.Close()
+	if err == nil && h.database != nil {
+		err = h.database.Close()
+	}
+	if err != nil {
 		h.logger.Warn("host closed with an error", "error", err)
 	}
 }

@@ -19,7 +19,11 @@ func (h *host) configureGroup(config *termraft.GroupConfig) {
 	}
 	replica := h.recorder.NewReplica(uint64(config.ID))
 	state, _ := config.StateMachine.(*scheduler.StateMachine)
-	config.StateMachine = workload.WrapStateMachine(state, replica, func(message string) { h.sendViolation("scheduler", message) })
+	machine := workload.WrapStateMachine(config.ID, state, replica, h.sendViolation)
+	config.StateMachine = machine
+	if h.Scenario.State.Objects > 0 {
+		h.addObjects(config, machine)
+	}
 	if faults := h.Scenario.SelectFaults(h.Host, scenario.SlowApply); len(faults) > 0 {
 		config.StateMachine = &slowMachine{config.StateMachine, h, workload.GetGroupIndex(config.ID), faults}
 	}

@@ -16,22 +16,26 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
 // node is the state of a child process.
 type node struct {
 	Config
-	placement *scenario.Placement
-	recorder  *history.Recorder
-	host      *host            // nil in a client
-	driver    *workload.Driver // nil in a host without load
+	conditions
+	openDatabase OpenDatabaseFunc
+	placement    *scenario.Placement
+	recorder     *history.Recorder
+	host         *host            // nil in a client
+	driver       *workload.Driver // nil in a host without load
 
-	start      atomic.Int64 // history.Time of time 0, or 0
-	generator  sync.WaitGroup
-	loadResult chan error
-	stopLoad   context.CancelFunc
-	profile    profile
+	start          atomic.Int64 // history.Time of time 0, or 0
+	generator      sync.WaitGroup
+	loadResult     chan error
+	stopLoad       context.CancelFunc
+	profile        profile
+	violationCount atomic.Int64
 
 	outputMutex sync.Mutex
 	output      *json.Encoder
@@ -39,7 +43,12 @@ type node struct {
 
 // Run runs a child process until ctx is done. It exits the process when input ends.
 func Run(ctx context.Context, input io.Reader, output io.Writer) error {
-	n := &node{output: json.NewEncoder(output)}
+	return RunWithDatabase(ctx, input, output, nil)
+}
+
+// RunWithDatabase is Run for an executable that has the store "pebble".
+func RunWithDatabase(ctx context.Context, input io.Reader, output io.Writer, openDatabase OpenDatabaseFunc) error {
+	n := &node{output: json.NewEncoder(output), openDatabase: openDatabase}
 	decoder := json.NewDecoder(input)
 	if err := decoder.Decode(&n.Config); err != nil {
 		return fmt.Errorf("read the configuration from the parent process: %w", err)
@@ -91,8 +100,11 @@ func (n *node) open(ctx context.Context) (err error) {
 	if n.recorder, err = history.NewRecorder(n.HistoryDirectory, n.Host, history.Now()); err != nil {
 		return err
 	}
+	if n.conditions, err = newConditions(n.Scenario, n.Host); err != nil {
+		return err
+	}
 	driverConfig := workload.Config{
-		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Incarnation), Recorder: n.recorder,
+		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Incarnation), Recorder: n.recorder, Class: n.Class,
 	}
 	if n.Host == history.NoHost {
 		return n.openClient(driverConfig)
@@ -103,17 +115,24 @@ func (n *node) open(ctx context.Context) (err error) {
 	return err
 }
 
-func (n *node) openClient(driverConfig workload.Config) (err error) {
-	config := scheduler.ClientConfig{
-		Addresses: map[termraft.HostID]string{},
-		Placement: func(id termraft.GroupID) []termraft.HostID {
-			return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
-		},
+func (n *node) openClient(driverConfig workload.Config) error {
+	tlsConfig, err := newTLSConfig(n.Config)
+	if err != nil {
+		return err
 	}
+	listMembers := func(id termraft.GroupID) []termraft.HostID {
+		return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
+	}
+	schedulerAddresses, objectAddresses := map[termraft.HostID]string{}, map[termraft.HostID]string{}
 	for host, addresses := range n.AddressBook {
-		config.Addresses[workload.GetHostID(host)] = addresses.Client
+		id := workload.GetHostID(host)
+		schedulerAddresses[id], objectAddresses[id] = addresses.Client, addresses.Objects
 	}
-	if config.TLS, err = newTLSConfig(n.Config); err == nil {
+	if n.Class >= scenario.FirstObjectClass {
+		config := remote.ClientConfig{Addresses: objectAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialFromClient}
+		n.driver, err = workload.NewObjectDriver(driverConfig, config, n.sendViolation)
+	} else {
+		config := scheduler.ClientConfig{Addresses: schedulerAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialFromClient}
 		n.driver, err = workload.NewClientDriver(driverConfig, config)
 	}
 	return err
@@ -128,6 +147,7 @@ func (n *node) close() error {
 	if n.driver != nil {
 		n.driver.Close()
 	}
+	n.drainNetwork()
 	n.sendSample(report.StageRunning)
 	return errors.Join(err, n.recorder.Close())
 }
@@ -156,6 +176,15 @@ func (n *node) sendMessage(message Message) {
 	_ = n.output.Encode(message)
 }
 
+// maxViolationCount bounds the violations that one process reports. A damaged object can cause one for each request.
+const maxViolationCount = 100
+
+func (n *node) sendViolation(promise, detail string) {
+	if n.violationCount.Add(1) <= maxViolationCount {
+		n.sendMessage(Message{Violation: &history.Violation{Promise: promise, Detail: detail}})
+	}
+}
+
 func (n *node) answerCommand(ctx context.Context, command Command) {
 	message := Message{CompletedStep: command.Step}
 	if err := n.runStep(ctx, command); err != nil {
@@ -175,6 +204,8 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 		}
 	case step == StepForm && n.host != nil:
 		return n.host.waitForGroups(ctx)
+	case step == StepCreateObjects && n.Class == scenario.FirstObjectClass:
+		return n.driver.CreateObjects(ctx)
 	case step == StepPrepare && n.driver != nil:
 		return n.driver.Prepare(ctx)
 	case step == StepSampleBefore && (n.host == nil || !n.host.isSpare()):

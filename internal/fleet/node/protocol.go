@@ -15,10 +15,12 @@ import (
 // PowerLossSignal makes a host undo its unsynced writes and kill itself. The end of Run's context stops it gracefully.
 const PowerLossSignal = syscall.SIGUSR1
 
-// Addresses are the two TCP addresses of a host.
+// Addresses are the TCP addresses of a host.
 type Addresses struct {
 	// Peer is for the library's transport, and Client for the scheduler's pipelined protocol.
 	Peer, Client string
+	// Objects is for the classes of a scenario with state.
+	Objects string `json:",omitempty"`
 }
 
 // Config describes one incarnation of a child process.
@@ -39,6 +41,10 @@ type Config struct {
 	// AddressBook has the hosts that this process connects to.
 	AddressBook map[int]Addresses
 	Assignments []workload.Assignment
+	// Class is the element of Scenario.ListLoadClasses that this process sends.
+	Class int
+	// IsPreviousRelease marks a host that the scenario's upgrade has not restarted yet.
+	IsPreviousRelease bool
 
 	DataDirectory, HistoryDirectory string
 	// ProfilePrefix, if set, is the path of the CPU and heap profiles, without their suffixes.
@@ -54,6 +60,8 @@ const (
 	StepInitialize Step = "initialize the cluster"
 	// StepForm waits until the host's groups have leaders.
 	StepForm Step = "form groups"
+	// StepCreateObjects stores the scenario's state.
+	StepCreateObjects Step = "create objects"
 	// StepPrepare stores the ballast and registers the workers.
 	StepPrepare Step = "prepare load"
 	// StepSampleBefore samples the idle process.

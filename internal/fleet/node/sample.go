@@ -24,7 +24,7 @@ func (n *node) sampleEverySecond(ctx context.Context) {
 }
 
 func (n *node) sendSample(stage report.Stage) {
-	message := Message{Progress: &Progress{Incarnation: n.Incarnation}}
+	message := Message{Progress: &Progress{Incarnation: n.Incarnation, Extras: n.listExtras()}}
 	if n.driver != nil {
 		n.addDriverProgress(message.Progress)
 	}
@@ -65,9 +65,12 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 		Host: h.Host, Incarnation: h.Incarnation, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
-		DiskBytes: measureDiskUse(h.DataDirectory), RSSBytes: readPeakRSS(usage),
+		DiskBytes: measureDiskUse(h.DataDirectory) + measureDiskUse(h.GetDatabaseDirectory()), RSSBytes: readPeakRSS(usage),
 		CPU: getCPUTime(usage), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
 		PlannedSockets: socketCount,
+	}
+	if h.database != nil {
+		sample.Caches = h.database.MeasureCaches()
 	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
@@ -109,8 +112,8 @@ func (h *host) countPlannedSockets() int64 {
 	}
 	delete(peers, h.raft.ID())
 	count := 2*len(peers) + 1
-	if h.server != nil {
-		count += 1 + len(drivers)
+	if len(h.servers) > 0 {
+		count += len(h.servers) + len(drivers)
 	}
 	return int64(count)
 }

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
@@ -36,7 +37,7 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := trust.Identity{Kind: "worker", ClusterID: config.ClusterID, Name: "fleet"}.MakeURI()
+	identity := release.MakeClientURI(config.ClusterID)
 	if config.Host != history.NoHost {
 		identity = trust.MakeHostURI(config.ClusterID, uint64(workload.GetHostID(config.Host)))
 	}

@@ -11,7 +11,8 @@ var templateFiles embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"formatCount": formatCount, "formatMilliseconds": formatMilliseconds,
-	"computeRate": Figures.computeRate, "describeStatus": Status.describe, "getPromiseTitle": getPromiseTitle,
+	"computeClassRate": Figures.computeClassRate,
+	"computeRate":      Figures.computeRate, "describeStatus": Status.describe, "getPromiseTitle": getPromiseTitle,
 }).ParseFS(templateFiles, "*.tmpl"))
 
 // WriteTimelineSVG writes the charts of report.html as a standalone SVG document.

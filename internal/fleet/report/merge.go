@@ -17,7 +17,7 @@ func Merge(summaries []*Summary) (*Report, error) {
 	}
 	first := summaries[0]
 	merged := Summary{
-		Name: first.Name, MachineCount: first.MachineCount, Phases: first.Phases,
+		Name: first.Name, MachineCount: first.MachineCount, Phases: first.Phases, Classes: first.Classes,
 		Totals: make([]totals, len(first.Phases)), Series: newSeries(countSeconds(first.Phases)),
 	}
 	present := make(map[int]bool)
@@ -45,6 +45,9 @@ func (s *Summary) addMachine(other *Summary) error {
 	if other.Name != s.Name || other.MachineCount != s.MachineCount || !slices.Equal(other.Phases, s.Phases) {
 		return fmt.Errorf("report: machine %d ran %q on %d machines with phases %v; another ran %q on %d with %v",
 			other.Machine, other.Name, other.MachineCount, other.Phases, s.Name, s.MachineCount, s.Phases)
+	}
+	if !slices.Equal(other.Classes, s.Classes) {
+		return fmt.Errorf("report: machine %d has the classes %v; another has %v", other.Machine, other.Classes, s.Classes)
 	}
 	if len(other.Totals) != len(s.Totals) || !other.Series.hasLength(len(s.Series.Offered)) {
 		return fmt.Errorf("report: the measurements of machine %d do not match its phases %v", other.Machine,
@@ -109,11 +112,11 @@ func (s *Summary) buildReport() *Report {
 	for i, phase := range s.Phases {
 		report.Phases = append(report.Phases, PhaseFigures{
 			cmp.Or(phase.Name, fmt.Sprintf("phase %d", i+1)), elapsed.Seconds(),
-			s.Totals[i].computeFigures(phase.Duration, &overall),
+			s.Totals[i].computeFigures(phase.Duration, &overall, s.Classes),
 		})
 		elapsed += phase.Duration
 	}
-	report.Figures = overall.computeFigures(elapsed, &overall)
+	report.Figures = overall.computeFigures(elapsed, &overall, s.Classes)
 	for second := range s.Series.Offered {
 		current := &s.Series.Windows[second/s.Series.WindowSeconds]
 		latency := computeLatency(&current.Latency, overall.Writes.Max)
@@ -128,14 +131,14 @@ func (s *Summary) buildReport() *Report {
 	return report
 }
 
-func (t *totals) computeFigures(duration time.Duration, overall *totals) Figures {
-	committed := t.Writes.CountSuccesses()
+func (t *totals) computeFigures(duration time.Duration, overall *totals, classNames []string) Figures {
+	var classes []ClassFigures
+	for class, name := range classNames {
+		classes = append(classes, ClassFigures{name, t.getClass(class).computeRequestFigures(overall.getClass(class))})
+	}
 	return Figures{
 		DurationSeconds: duration.Seconds(),
-		Offered:         committed + t.Writes.Failures, Committed: committed, NeverCommitted: t.Writes.Failures,
-		Outcomes: t.Outcomes, Latency: computeLatency(&t.Writes, overall.Writes.Max),
-		Reads: t.Reads.CountSuccesses() + t.Reads.Failures, FailedReads: t.Reads.Failures,
-		ReadLatency:    computeLatency(&t.Reads, overall.Reads.Max),
+		RequestFigures:  t.computeRequestFigures(&overall.requestTotals), Classes: classes,
 		MaxCommitGapMs: ToMilliseconds(t.MaxCommitGap), LeaderChanges: t.LeaderChanges,
 		MaxHealthyHostGapMs: ToMilliseconds(t.MaxHealthyHostGap),
 		HealthyHostLatency:  computeLatency(&t.HealthyHosts, overall.HealthyHosts.Max),

@@ -32,6 +32,9 @@ func (r *Report) Print(w io.Writer) error {
 			rows = append(rows, row{phase.Name, fmt.Sprintf("%s/s committed, %s never; %v; longest gap %s",
 				formatCount(phase.computeRate()), formatCount(phase.NeverCommitted), phase.Latency,
 				formatMilliseconds(phase.MaxCommitGapMs))})
+			for _, detail := range phase.listDetailRows() {
+				rows = append(rows, row{"  " + detail.Label, detail.Text})
+			}
 		}
 	}
 	for _, line := range append(rows, row{"promises", r.describePromises()}) {
@@ -88,11 +91,7 @@ func (r *Report) listRows() []row {
 			formatCount(r.Committed), formatCount(r.computeRate()), formatCount(r.NeverCommitted))},
 		{"latency", r.Latency.String()},
 	}
-	if r.Reads > 0 {
-		rows = append(rows,
-			row{"reads", fmt.Sprintf("%s, %s failed; %v", formatCount(r.Reads), formatCount(r.FailedReads),
-				r.ReadLatency)})
-	}
+	rows = append(rows, r.listDetailRows()...)
 	if r.FaultyHostLatency.Max > 0 && r.HealthyHostLatency.Max > 0 {
 		rows = append(rows,
 			row{"healthy hosts", fmt.Sprintf("%v; longest gap %s",
@@ -120,8 +119,33 @@ func (r *Report) listRows() []row {
 	return rows
 }
 
+// listDetailRows describes the reads, and each class that had requests.
+func (f Figures) listDetailRows() (rows []row) {
+	addReads := func(label string, requests RequestFigures) {
+		if requests.Reads > 0 {
+			rows = append(rows, row{label, fmt.Sprintf("%s, %s failed; %v",
+				formatCount(requests.Reads), formatCount(requests.FailedReads), requests.ReadLatency)})
+		}
+	}
+	addReads("reads", f.RequestFigures)
+	for _, class := range f.Classes {
+		if class.Offered+class.Reads > 0 {
+			rows = append(rows, row{class.Name, fmt.Sprintf("%s committed, %s never, %s NotLeader; %v", formatCount(class.Committed),
+				formatCount(class.NeverCommitted), formatCount(class.Outcomes.NotLeader), class.Latency)})
+			addReads("  reads", class.RequestFigures)
+		}
+	}
+	return rows
+}
+
 // computeRate returns the committed writes per second of load.
 func (f Figures) computeRate() int64 { return int64(float64(f.Committed)/f.DurationSeconds + 0.5) }
+
+// computeClassRate is computeRate for one of f.Classes.
+func (f Figures) computeClassRate(class ClassFigures) int64 {
+	f.RequestFigures = class.RequestFigures
+	return f.computeRate()
+}
 
 // String formats the percentiles for people.
 func (l Latency) String() string {

@@ -37,25 +37,37 @@ type Report struct {
 	Timeline              []Second `json:"timeline"`
 }
 
-// Figures holds the measurements of the whole run or of one phase. Counts are of writes unless named otherwise.
+// Figures holds the measurements of the whole run or of one phase.
 type Figures struct {
-	DurationSeconds float64  `json:"duration_s"`
-	Offered         int64    `json:"offered"`
-	Committed       int64    `json:"committed"`
-	NeverCommitted  int64    `json:"never_committed"`
-	Outcomes        Outcomes `json:"outcomes"`
-	Latency         Latency  `json:"latency_ms"`
-	Reads           int64    `json:"reads"`
-	FailedReads     int64    `json:"failed_reads"`
-	ReadLatency     Latency  `json:"read_latency_ms"`
-	MaxCommitGapMs  float64  `json:"max_commit_gap_ms"`
-	LeaderChanges   int64    `json:"leader_changes"`
-	HostCPUSeconds  float64  `json:"host_cpu_seconds"`
+	DurationSeconds float64 `json:"duration_s"`
+	RequestFigures
+	Classes        []ClassFigures `json:"classes,omitempty"`
+	MaxCommitGapMs float64        `json:"max_commit_gap_ms"`
+	LeaderChanges  int64          `json:"leader_changes"`
+	HostCPUSeconds float64        `json:"host_cpu_seconds"`
 	// These cover the successful reads and writes, by whether a fault names the host that answered.
 	HealthyHostLatency Latency `json:"healthy_host_latency_ms"`
 	FaultyHostLatency  Latency `json:"faulty_host_latency_ms"`
 	// MaxHealthyHostGapMs is MaxCommitGapMs without the writes that a faulty host answered.
 	MaxHealthyHostGapMs float64 `json:"max_healthy_host_gap_ms"`
+}
+
+// RequestFigures holds the measurements of a set of requests. Counts are of writes unless named otherwise.
+type RequestFigures struct {
+	Offered        int64    `json:"offered"`
+	Committed      int64    `json:"committed"`
+	NeverCommitted int64    `json:"never_committed"`
+	Outcomes       Outcomes `json:"outcomes"`
+	Latency        Latency  `json:"latency_ms"`
+	Reads          int64    `json:"reads"`
+	FailedReads    int64    `json:"failed_reads"`
+	ReadLatency    Latency  `json:"read_latency_ms"`
+}
+
+// ClassFigures holds the measurements of one class of traffic.
+type ClassFigures struct {
+	Name string `json:"name"`
+	RequestFigures
 }
 
 // PhaseFigures holds the measurements of the requests whose intended time is in one phase.

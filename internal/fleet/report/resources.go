@@ -34,10 +34,14 @@ type Sample struct {
 	Leaders                          int64 // the groups that the host leads
 	// PlannedSockets counts the open sockets, but no more than the placement calls for.
 	PlannedSockets int64
+	Caches         CacheUsage `json:",omitzero"`
 
 	CPU           time.Duration // since the process started
 	LeaderChanges int64         // elections won since the process started
 }
+
+// CacheUsage is the part of a Sample that a database's caches hold. They fill under load, which is not growth.
+type CacheUsage struct{ HeapBytes, Descriptors int64 }
 
 // Usage is the resource use of a set of hosts, summed.
 type Usage struct {
@@ -80,9 +84,9 @@ var growthLimits = []growthLimit{
 	{"goroutines", func(s Sample) int64 { return s.Goroutines }, 16, 16, 8, 2},
 	// The runtime starts up to one thread for each core, and one for each blocked system call, and never ends them.
 	{"threads", func(s Sample) int64 { return s.Threads }, 16 + int64(runtime.NumCPU()), 16, 0, 0},
-	{"descriptors", func(s Sample) int64 { return s.Descriptors }, 16, 16, 0, 1},
+	{"descriptors", func(s Sample) int64 { return s.Descriptors - s.Caches.Descriptors }, 16, 16, 0, 1},
 	// Load fills the log's tail in memory and the buffer pools, which the sample before the load lacks.
-	{"heap bytes", func(s Sample) int64 { return s.HeapBytes }, 64 << 20, 16 << 20, 0, 0},
+	{"heap bytes", func(s Sample) int64 { return max(0, s.HeapBytes-s.Caches.HeapBytes) }, 64 << 20, 16 << 20, 0, 0},
 	// Load adds log segments until recycling begins, so idle samples are not comparable.
 	{"disk bytes", func(s Sample) int64 { return s.DiskBytes }, -1, 128 << 20, 0, 0},
 }

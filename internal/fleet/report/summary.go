@@ -17,9 +17,10 @@ type Run struct {
 	history.Options
 	Name                  string
 	Machine, MachineCount int
-	ReplicaCount          int     // of each group at the end, on all machines
-	Phases                []Phase // consecutive, from Options.Start
-	Faults                []Fault // for the charts; Merge removes duplicates
+	ReplicaCount          int      // of each group at the end, on all machines
+	Phases                []Phase  // consecutive, from Options.Start
+	Classes               []string // the names, indexed by history.Request.Class
+	Faults                []Fault  // for the charts; Merge removes duplicates
 	Samples               []Sample
 	Extras                []Extra
 	Violations            []history.Violation // found by the caller, such as a host that crashed by itself
@@ -79,11 +80,12 @@ type Summary struct {
 	// GroupsDetached says that Groups is in a file of its own.
 	GroupsDetached bool `json:"groups_detached,omitempty"`
 
-	Phases []Phase  `json:"phases"`
-	Faults []Fault  `json:"faults,omitempty"`
-	Extras []Extra  `json:"extras,omitempty"`
-	Totals []totals `json:"totals"` // by phase
-	Series series   `json:"series"`
+	Phases  []Phase  `json:"phases"`
+	Classes []string `json:"classes,omitempty"`
+	Faults  []Fault  `json:"faults,omitempty"`
+	Extras  []Extra  `json:"extras,omitempty"`
+	Totals  []totals `json:"totals"` // by phase
+	Series  series   `json:"series"`
 
 	MaxCall     time.Duration `json:"max_call"`
 	Recovery    time.Duration `json:"recovery"`
@@ -95,26 +97,27 @@ type Summary struct {
 // totals holds the measurements of one phase. A request belongs to the phase of its intended time, a commit gap to the
 // phase of its start.
 type totals struct {
-	Writes        histogram.Histogram `json:"writes"`
-	Reads         histogram.Histogram `json:"reads"`
-	Outcomes      Outcomes            `json:"outcomes"`
-	MaxCommitGap  time.Duration       `json:"max_commit_gap"`
-	CPU           time.Duration       `json:"cpu"`
-	LeaderChanges int64               `json:"leader_changes"`
+	requestTotals
+	MaxCommitGap  time.Duration `json:"max_commit_gap"`
+	CPU           time.Duration `json:"cpu"`
+	LeaderChanges int64         `json:"leader_changes"`
 	// These hold the successful reads and writes, by whether a fault names the host that answered.
 	HealthyHosts      histogram.Histogram `json:"healthy_hosts"`
 	FaultyHosts       histogram.Histogram `json:"faulty_hosts"`
 	MaxHealthyHostGap time.Duration       `json:"max_healthy_host_gap"`
+	// Classes is empty unless the run has classes.
+	Classes []requestTotals `json:"classes,omitempty"`
 }
 
 func (t *totals) merge(other *totals) {
-	t.Writes.Merge(&other.Writes)
-	t.Reads.Merge(&other.Reads)
+	t.requestTotals.merge(&other.requestTotals)
 	t.HealthyHosts.Merge(&other.HealthyHosts)
 	t.FaultyHosts.Merge(&other.FaultyHosts)
-	t.Outcomes.add(other.Outcomes)
 	t.MaxCommitGap = max(t.MaxCommitGap, other.MaxCommitGap)
 	t.MaxHealthyHostGap = max(t.MaxHealthyHostGap, other.MaxHealthyHostGap)
+	for class := range other.Classes {
+		t.getClass(class).merge(&other.Classes[class])
+	}
 	t.CPU += other.CPU
 	t.LeaderChanges += other.LeaderChanges
 }
@@ -139,7 +142,7 @@ func Summarize(ctx context.Context, run Run) (*Summary, error) {
 	s := summarizer{run: &run, Summary: &Summary{
 		Version: summaryVersion, Name: run.Name, Machine: run.Machine, MachineCount: run.MachineCount,
 		ReplicaCount: run.ReplicaCount, Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
-		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)),
+		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)), Classes: run.Classes,
 	}}
 	s.isFaultyHost = map[int]bool{}
 	for _, fault := range run.Faults {
@@ -197,16 +200,13 @@ func (s *summarizer) addOperations(operations *history.Operations) {
 			operation.End = max(operation.End, s.run.End) // giving up early must not look fast
 		}
 		latency, phase := operation.End.Sub(operation.Intended), s.findTotals(operation.Intended)
+		phase.addOperation(&operation, latency)
+		if len(s.Classes) > 0 {
+			phase.getClass(int(operation.Class)).addOperation(&operation, latency)
+		}
 		if operation.Read {
-			phase.Reads.AddRequest(latency, operation.Committed)
 			continue
 		}
-		phase.Writes.AddRequest(latency, operation.Committed)
-		counts := &operation.OutcomeCounts
-		phase.Outcomes.add(Outcomes{
-			Committed: int64(counts[history.Committed]), NotLeader: int64(counts[history.NotLeader]),
-			Unknown: int64(counts[history.Unknown]), NoReply: int64(counts[history.NoReply]),
-		})
 		second := s.findSecond(operation.Intended)
 		s.Series.Windows[second].Latency.AddRequest(latency, operation.Committed)
 		s.Series.Offered[second]++

@@ -66,6 +66,8 @@ type Fault struct {
 	Groups      int          `json:"groups,omitzero"`
 	Restore     RestoreMode  `json:"restore,omitzero"`
 	BackupAge   Seconds      `json:"backup_age_s,omitzero"`
+	// IsUpgrade marks a rolling restart before which the hosts run the previous release.
+	IsUpgrade bool `json:"upgrade,omitzero"`
 	// IsExternal marks a fault that another tool injects. It is reported and checked, but not injected.
 	IsExternal bool `json:"external,omitzero"`
 }
@@ -173,6 +175,16 @@ func (s *Scenario) SelectFaults(host int, kinds ...Kind) []*Fault {
 		}
 	}
 	return faults
+}
+
+// FindUpgrade returns the first rolling restart that is an upgrade, if any.
+func (s *Scenario) FindUpgrade() (first Window, exists bool) {
+	for index := range s.Faults {
+		if fault := &s.Faults[index]; fault.IsUpgrade && (!exists || fault.At < first.Fault.At) {
+			first, exists = fault.getWindow(0), true
+		}
+	}
+	return first, exists
 }
 
 // ListWindows returns the occurrences of every fault, ordered by start time.

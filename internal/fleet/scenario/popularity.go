@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/arrival"
@@ -46,4 +48,12 @@ func (s *Scenario) WeighGroups(epoch Epoch) []float64 {
 		weights[group] = shares[rank]
 	}
 	return weights
+}
+
+// WeighGroupsAtPeak returns WeighGroups for the initial ranking in the phase with the highest rate.
+func (s *Scenario) WeighGroupsAtPeak() []float64 {
+	peak := slices.MaxFunc(s.Phases, func(a, b Phase) int {
+		return cmp.Or(cmp.Compare(a.GetOperationRate(), b.GetOperationRate()), cmp.Compare(a.ZipfExponent, b.ZipfExponent))
+	})
+	return s.WeighGroups(Epoch{Phase: &peak})
 }

@@ -75,12 +75,18 @@ type Scenario struct {
 	Lease              Seconds      `json:"lease_s,omitzero"`
 	DeadWorkerFraction float64      `json:"dead_worker_fraction"`
 	TaskFraction       float64      `json:"task_fraction"`
+	Volume             Volume       `json:"volume,omitzero"`
+	ZoneRoundTrip      Milliseconds `json:"zone_round_trip_ms,omitzero"`
+	ClientRoundTrip    Milliseconds `json:"client_round_trip_ms,omitzero"`
+	State              State        `json:"state,omitzero"`
+	Classes            []Class      `json:"classes,omitzero"`
 	Phases             []Phase      `json:"phases"`
 	Faults             []Fault      `json:"faults"`
 }
 
 // Phase is an interval of constant offered load.
 type Phase struct {
+	Name         string        `json:"name,omitzero"`
 	Duration     Seconds       `json:"duration_s"`
 	Rate         float64       `json:"rate"`
 	Arrival      Arrival       `json:"arrival"`
@@ -164,17 +170,22 @@ func (s *Scenario) applyDefaults() {
 	if s.Load == "" {
 		s.Load = LoadClient
 	}
-	for index := range s.Phases {
-		phase := &s.Phases[index]
+	applyPhaseDefaults(s.Phases)
+	s.applyStateDefaults()
+	for index := range s.Faults {
+		s.Faults[index].applyDefaults(s)
+	}
+}
+
+func applyPhaseDefaults(phases []Phase) {
+	for index := range phases {
+		phase := &phases[index]
 		if phase.Arrival == "" {
 			phase.Arrival = ArrivalPoisson
 		}
 		if len(phase.PayloadBytes) == 0 {
 			phase.PayloadBytes = []PayloadSize{{Size: 128, Weight: 1}}
 		}
-	}
-	for index := range s.Faults {
-		s.Faults[index].applyDefaults(s)
 	}
 }
 

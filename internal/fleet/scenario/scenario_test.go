@@ -33,6 +33,9 @@ func mustParseFields(t *testing.T, fields string) *Scenario {
 func TestParseNamesTheInvalidField(t *testing.T) {
 	phase := func(fields string) string { return `"phases": [{"duration_s": 30, "rate": 1, ` + fields + `}]` }
 	fault := func(fields string) string { return `"faults": [{"at_s": 1, "duration_s": 2, ` + fields + `}]` }
+	class := func(fields string) string {
+		return `"state": {"objects": 10, "object_bytes": 100}, "classes": [{"name": "a", "phases": [{"duration_s": 1}], ` + fields + `}]`
+	}
 	for _, test := range []struct{ fields, expected string }{
 		{`"host_count": 3`, `unknown field "host_count"`},
 		{`"hosts": "five"`, "hosts"},
@@ -48,6 +51,18 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"load": "embedded", "client_machines": 1`, "client_machines is 1"},
 		{`"load_machines": [1, 1]`, "load_machines[1] is 1: is listed twice"},
 		{`"lease_s": 0.01`, "lease_s is 0.01"},
+		{`"volume": {"iops": -1}`, "volume.iops is -1"},
+		{`"zone_round_trip_ms": 2`, "zone_round_trip_ms is 2: needs at least 2 zones"},
+		{`"client_round_trip_ms": -1`, "client_round_trip_ms is -1"},
+		{`"state": {"store": "tape"}`, `state.store is "tape"`},
+		{`"state": {"objects": 9}`, "state.objects is 9"},
+		{`"state": {"objects": 10, "object_bytes": 8}`, "state.object_bytes is 8"},
+		{`"classes": [{"name": "a"}]`, "state is absent"},
+		{class(`"groups": 9`), "needs a first element of classes that uses all groups"},
+		{class(`"name": "tasks"`), `classes[0].name is "tasks"`},
+		{class(`"phases": [{"duration_s": 1, "rate": -1}]`), "classes[0].phases[0].rate is -1"},
+		{class(`"phases": [{"duration_s": 31}]`), "classes[0].phases is 31s long"},
+		{fault(`"kind": "rolling_restart", "hosts": [0], "upgrade": true`), "faults[0].upgrade is true"},
 		{`"phases": []`, "phases is empty"},
 		{phase(`"rate": -5`), "phases[0].rate is -5"},
 		{phase(`"duration_s": 0`), "phases[0].duration_s is 0"},

@@ -80,11 +80,10 @@ func (s *Scenario) validate() error {
 	}
 	requireRange(v, "dead_worker_fraction", s.DeadWorkerFraction, 0, 0.5)
 	requireRange(v, "task_fraction", s.TaskFraction, 0, 0.5)
-	v.require(len(s.Phases) > 0, "phases", "empty", "must list at least one phase")
-	for index := range s.Phases {
-		v.prefix = fmt.Sprintf("phases[%d].", index)
-		s.Phases[index].validate(v)
-	}
+	s.validateConditions(v)
+	s.validateState(v)
+	validatePhases(v, s.Phases)
+	s.validateClasses(v)
 	// The limits of the faults depend on the fields above.
 	if len(v.errs) > 0 {
 		return errors.Join(v.errs...)
@@ -114,6 +113,16 @@ func (s *Scenario) validate() error {
 		return fmt.Errorf("faults has %d occurrences in total: must be at most %d", windowCount, maxWindows)
 	}
 	return nil
+}
+
+func validatePhases(v *validator, phases []Phase) {
+	v.require(len(phases) > 0, "phases", "empty", "must list at least one phase")
+	prefix := v.prefix
+	for index := range phases {
+		v.prefix = fmt.Sprintf("%sphases[%d].", prefix, index)
+		phases[index].validate(v)
+	}
+	v.prefix = prefix
 }
 
 func (p *Phase) validate(v *validator) {
@@ -166,6 +175,9 @@ func (f *Fault) validateParameters(v *validator, scenario *Scenario) {
 	requireRange(v, "loss", f.Loss, 0, 1)
 	requireRange(v, "groups", f.Groups, 0, scenario.Groups)
 	v.require(!f.IsExternal || !f.IsPermanent(), "external", f.IsExternal, "must be false for "+string(f.Kind))
+	v.require(!f.IsUpgrade || f.Kind == RollingRestart && len(f.Hosts) == 0 && !f.IsExternal, "upgrade", true,
+		"needs a rolling_restart of all hosts that is not external")
+	v.require(f.Kind != SlowApply || scenario.State.Store != StorePebble, "kind", f.Kind, `needs a state.store other than "pebble"`)
 	switch f.Kind {
 	case Bridge:
 		v.require(len(f.Hosts) == 2, "hosts", f.Hosts, "must list exactly two hosts for a bridge")

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"cmp"
-	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
@@ -12,25 +11,14 @@ import (
 
 // clientSender sends operations over sockets with the scheduler's client.
 type clientSender struct {
-	driver *Driver
+	slotTable
 	client *scheduler.Client
 	onDone func(scheduler.Response)
-
-	mutex     sync.Mutex
-	slots     []clientSlot // indexed by the request's tag
-	freeSlots []uint64
-}
-
-// clientSlot keeps an operation until its response and all its attempts, which may end later, have been seen.
-type clientSlot struct {
-	op                 *operation
-	unobservedAttempts int
-	isDone, isApplied  bool
 }
 
 // NewClientDriver returns a driver that sends from a client with the given addresses, placement and TLS configuration.
 func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Driver, error) {
-	s := &clientSender{driver: newDriver(config)}
+	s := &clientSender{slotTable: slotTable{driver: newDriver(config)}}
 	s.onDone, s.driver.sender = s.handleResponse, s
 	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
@@ -62,23 +50,6 @@ func (s *clientSender) sendOperation(op *operation, command []byte) {
 	cmp.Or(sender.client, s.client).Send(request, s.onDone)
 }
 
-func (s *clientSender) allocateSlot(op *operation) uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.freeSlots) == 0 {
-		s.freeSlots, s.slots = append(s.freeSlots, uint64(len(s.slots))), append(s.slots, clientSlot{})
-	}
-	tag := s.freeSlots[len(s.freeSlots)-1]
-	s.freeSlots, s.slots[tag] = s.freeSlots[:len(s.freeSlots)-1], clientSlot{op: op}
-	return tag
-}
-
-func (s *clientSender) getOperation(tag uint64) *operation {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.slots[tag].op
-}
-
 func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
 	// Without a reply, NotLeader means that the request never left the client.
 	if attempt.Replied || attempt.Outcome != termraft.NotLeader {
@@ -95,22 +66,6 @@ func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
 func (s *clientSender) handleResponse(response scheduler.Response) {
 	s.driver.handleReply(s.getOperation(response.Request.Tag), &response.Reply)
 	s.updateSlot(response.Request.Tag, response.AttemptCount, true, response.Err == nil)
-}
-
-func (s *clientSender) updateSlot(tag uint64, attemptDelta int, isDone, isApplied bool) {
-	s.mutex.Lock()
-	slot := &s.slots[tag]
-	slot.unobservedAttempts += attemptDelta
-	slot.isDone, slot.isApplied = slot.isDone || isDone, slot.isApplied || isApplied
-	final := *slot
-	isReleased := final.isDone && final.unobservedAttempts == 0
-	if isReleased {
-		slot.op, s.freeSlots = nil, append(s.freeSlots, tag)
-	}
-	s.mutex.Unlock()
-	if isReleased {
-		s.driver.releaseOperation(final.op, final.isApplied)
-	}
 }
 
 func (s *clientSender) close() { _ = s.client.Close() }

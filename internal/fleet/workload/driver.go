@@ -39,11 +39,14 @@ type Config struct {
 	// Source differs for every incarnation of every process in the fleet. It is below 1<<31.
 	Source   uint64
 	Recorder *history.Recorder
+	// Class is an element of Scenario.ListLoadClasses.
+	Class int
 }
 
 // Driver sends a part of the scenario's load. Call its methods from one goroutine at a time, except GetStatistics.
 type Driver struct {
 	scenario *scenario.Scenario
+	class    int
 	source   uint64
 	recorder *history.Recorder
 	sender   sender
@@ -63,15 +66,19 @@ type Driver struct {
 func newDriver(config Config) *Driver {
 	s := config.Scenario
 	d := &Driver{
-		scenario: s, source: config.Source, recorder: config.Recorder,
+		scenario: s, class: config.Class, source: config.Source, recorder: config.Recorder,
 		random: s.NewRandom(scenario.StreamWorkload, config.Source), lastRequestID: config.Source << requestCounterBits,
 	}
 	for _, assignment := range config.Assignments {
 		d.targets = append(d.targets, load.Target{Group: assignment.Group, Share: 1 / float64(assignment.PartCount)})
-		d.groups = append(d.groups, newGroupState(s, assignment))
+		if d.sendsObjects() {
+			d.groups = append(d.groups, &groupState{id: GetGroupID(assignment.Group), objectCount: s.CountObjects(assignment.Group)})
+		} else {
+			d.groups = append(d.groups, newGroupState(s, assignment))
+		}
 	}
 	maxSize := int(min(s.BallastBytes, ballastTaskBytes))
-	for _, phase := range s.Phases {
+	for _, phase := range s.SelectLoad(d.class).Phases {
 		for _, payload := range phase.PayloadBytes {
 			maxSize = max(maxSize, payload.Size)
 		}
@@ -82,6 +89,8 @@ func newDriver(config Config) *Driver {
 	}
 	return d
 }
+
+func (d *Driver) sendsObjects() bool { return d.class >= scenario.FirstObjectClass }
 
 // Close ends the requests in flight.
 func (d *Driver) Close() {
@@ -104,7 +113,7 @@ func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
 			return err
 		}
 	}
-	generator := load.NewGenerator(d.scenario, d.targets, d.source, from)
+	generator := load.NewGenerator(d.scenario.SelectLoad(d.class), d.targets, d.source, from)
 	start := history.TimeOf(origin)
 	return load.Run(ctx, generator, origin, func(arrivals []load.Arrival, now time.Duration) {
 		for _, arrival := range arrivals {
@@ -133,6 +142,8 @@ func (d *Driver) buildOperation(arrival load.Arrival, intended history.Time) *op
 	op := d.newRequest(renewLease, group, nil, intended)
 	op.isMeasured, op.size = true, arrival.PayloadBytes
 	switch {
+	case d.sendsObjects():
+		d.selectObject(op, arrival.IsRead)
 	case arrival.IsRead:
 		// A stale read is most likely to show on the worker that was written last.
 		op.kind, op.worker = readWorker, &group.workers[group.cursor]
@@ -234,7 +245,7 @@ func (d *Driver) selectWorkers(isSelected func(worker *worker) bool) []groupWork
 
 // Prepare stores the ballast, if this driver has the first worker of group 0, and registers the workers.
 func (d *Driver) Prepare(ctx context.Context) error {
-	hasFirstWorker := func(group *groupState) bool { return group.workers[0].number == 0 }
+	hasFirstWorker := func(group *groupState) bool { return len(group.workers) > 0 && group.workers[0].number == 0 }
 	if index := slices.IndexFunc(d.groups, hasFirstWorker); index >= 0 {
 		total := int(d.scenario.BallastBytes)
 		taskCount := (total + ballastTaskBytes - 1) / ballastTaskBytes
@@ -268,7 +279,11 @@ func (d *Driver) RenewAllLeases() {
 // until no request is in flight. origin is time 0.
 func (d *Driver) Finish(ctx context.Context, origin time.Time) error {
 	for _, group := range d.groups {
-		d.startOperation(d.newRequest(renewLease, group, &group.workers[0], history.Now()))
+		if d.sendsObjects() {
+			d.startOperation(d.newRequest(modifyObject, group, nil, history.Now()))
+		} else {
+			d.startOperation(d.newRequest(renewLease, group, &group.workers[0], history.Now()))
+		}
 	}
 	// The scheduler expires a worker within 1.125 leases.
 	expiryCutoff := time.Since(origin) - d.scenario.Lease.Duration()*3/2
@@ -288,5 +303,8 @@ func (d *Driver) Finish(ctx context.Context, origin time.Time) error {
 	}
 	// The hosts' samples after the load then show whether they have released what the connections held.
 	d.workerClients.close()
+	if d.sendsObjects() {
+		d.sender.close()
+	}
 	return err
 }

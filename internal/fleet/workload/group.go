@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
@@ -51,6 +52,11 @@ type groupState struct {
 	// workers[0] never stops. cursor is the latest worker that renewed; only the generator's goroutine uses it.
 	workers []worker
 	cursor  int
+
+	// A class of objects uses these fields, and has no workers.
+	objectCount    int
+	lastWrittenKey uint32
+	objectClients  []*remote.Client
 
 	mutex               sync.Mutex
 	submitted, assigned []*task

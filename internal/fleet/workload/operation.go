@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -17,16 +20,21 @@ const (
 	renewLease operationKind = iota
 	submitTask
 	finishTask
+	modifyObject
+	readObject
 	readWorker
 	// The remaining kinds are not recorded in the history.
 	registerWorker
 	submitBallast
+	createObjects
 	pollTask
 	pollWorker
 )
 
 func (k operationKind) isRecorded() bool { return k <= readWorker }
-func (k operationKind) isRead() bool     { return k == readWorker || k == pollTask || k == pollWorker }
+func (k operationKind) isRead() bool {
+	return k == readObject || k == readWorker || k == pollTask || k == pollWorker
+}
 
 // operation is one request, through all its attempts.
 type operation struct {
@@ -36,7 +44,8 @@ type operation struct {
 	worker     *worker
 	task       *task
 	id         uint64
-	size       int
+	key        uint32 // of the object, or of the first object to create
+	size       int    // in bytes, or the number of objects to create
 	intended   history.Time
 	// previousRenewal is worker.renewedAt at the time of the operation's creation.
 	previousRenewal history.Time
@@ -67,10 +76,11 @@ func (d *Driver) appendCommand(buffer []byte, op *operation) []byte {
 		spec := d.appendPayload(nil, op.id, op.size-len(op.task.name)-2)
 		return scheduler.AppendSubmitTask(buffer, op.task.name, spec)
 	case finishTask:
-		if op.task.finished.attempt == 0 {
-			return scheduler.AppendFinishTask(buffer, op.task.name, op.task.finished.worker)
-		}
-		return scheduler.AppendFinishAttempt(buffer, op.task.name, op.task.finished.worker, op.task.finished.attempt)
+		return release.AppendFinish(buffer, op.task.name, op.task.finished.worker, op.task.finished.attempt)
+	case modifyObject:
+		return d.appendPayload(objects.AppendModify(buffer, op.key), op.id, op.size)
+	case createObjects:
+		return objects.AppendCreate(buffer, op.group.id, op.key, op.size, d.scenario.State.ObjectBytes)
 	case submitBallast:
 		name := ballastTaskPrefix + strconv.FormatUint(op.id, 10)
 		return scheduler.AppendSubmitTask(buffer, name, d.appendPayload(nil, op.id, op.size))
@@ -101,9 +111,13 @@ func (d *Driver) startOperation(op *operation) {
 		if op.kind == finishTask {
 			request.ID = hashRequestID(command)
 		}
-		// Task commands write no worker's register; they get a number that no read uses.
-		request.Worker = ^uint32(op.group.id)
-		if op.worker != nil {
+		switch {
+		case d.sendsObjects():
+			request.Class, request.Worker = uint8(d.class), firstObjectRegister+op.key
+		case op.worker == nil:
+			// Task commands write no worker's register; they get a number that no read uses.
+			request.Class, request.Worker = scenario.ClassTasks, ^uint32(op.group.id)
+		default:
 			request.Worker, op.previousRenewal = op.worker.number, history.Time(op.worker.renewedAt.Load())
 		}
 		op.ticket = d.recorder.BeginRequest(request)
@@ -116,15 +130,20 @@ func (d *Driver) startOperation(op *operation) {
 func (op *operation) recordAttempt(
 	host int, start, end history.Time, reply *scheduler.Reply, callDuration time.Duration,
 ) {
-	if !op.kind.isRecorded() {
-		return
+	if op.kind.isRecorded() {
+		op.ticket.RecordAttempt(op.describeAttempt(host, start, end, reply, callDuration))
 	}
+}
+
+func (op *operation) describeAttempt(
+	host int, start, end history.Time, reply *scheduler.Reply, callDuration time.Duration,
+) history.Attempt {
 	attempt := history.Attempt{Outcome: history.NoReply, Host: host, Start: start, End: end, HasSession: op.hasSession}
 	if reply != nil {
 		attempt.Outcome, attempt.CallDuration = history.Outcome(reply.Outcome), callDuration
 		attempt.Index, attempt.Term = reply.Index, reply.Term
 		attempt.Unapplied = reply.Outcome == termraft.Committed && reply.Err != nil
-		if reply.Code == scheduler.CodeStaleLeaseClock { // the replicas do not record that entry as the request's
+		if release.IsStaleLeaseClock(reply.Code) { // the replicas do not record that entry as the request's
 			attempt.Outcome, attempt.Index, attempt.Term = history.Outcome(termraft.NotLeader), 0, 0
 		}
 		if op.kind == readWorker {
@@ -134,12 +153,12 @@ func (op *operation) recordAttempt(
 			}
 		}
 	}
-	op.ticket.RecordAttempt(attempt)
+	return attempt
 }
 
 // handleReply updates the driver's view with the final reply of op.
 func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
-	if op.isMeasured && op.kind != readWorker && reply.Err == nil {
+	if op.isMeasured && !op.kind.isRead() && reply.Err == nil {
 		d.counters.committed.Add(1)
 	}
 	isOK := reply.Err == nil && reply.Code == scheduler.CodeOK
@@ -153,8 +172,8 @@ func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
 		d.counters.finishedTasks.Add(1)
 		group.closeTask()
 	case op.kind == pollTask && isOK && reply.Task.State == scheduler.TaskAssigned &&
-		taskAssignment{reply.Task.Worker, reply.Task.Attempt} != op.task.finished:
-		op.task.observed = taskAssignment{reply.Task.Worker, reply.Task.Attempt}
+		taskAssignment{reply.Task.Worker, release.GetTaskAttempt(&reply.Task)} != op.task.finished:
+		op.task.observed = taskAssignment{reply.Task.Worker, release.GetTaskAttempt(&reply.Task)}
 		group.queueTask(&group.assigned, op.task)
 	case op.kind == pollTask && reply.Err == nil && (!isOK || reply.Task.State != scheduler.TaskPending):
 		// The task was never submitted, is finished, or could be finished only by repeating a request id.

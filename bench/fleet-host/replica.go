@@ -1,0 +1,138 @@
+package main
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
+)
+
+// slotCount is the number of the scheduler's commands from one checkpoint to the next.
+const slotCount = 1024
+
+// replica keeps the objects of a group in its Store. The scheduler's state machine and the history's running hash are in
+// memory, but must resume at the Store's index too. So the scheduler's command n is stored in slot n%slotCount, except
+// that slot 0 gets a checkpoint: the scheduler's snapshot after that command.
+type replica struct {
+	*pebblestore.Store
+	group   termraft.GroupID
+	machine *workload.RecordingMachine
+
+	// commandCount counts the scheduler's commands since the creation of the group.
+	commandCount uint64
+	isLoaded     bool
+}
+
+// GetObject implements objects.Reader.
+func (r *replica) GetObject(key uint32) ([]byte, error) {
+	return ignoreNotFound(r.Get(encodeKey(objectPrefix, key)))
+}
+
+// DeleteState implements node.StoredReplica.
+func (r *replica) DeleteState() { r.NewGroupConfig().OnDeleted() }
+
+// Apply implements termraft.StateMachine.
+func (r *replica) Apply(termraft.Entry) any { panic("the host must call ApplyBatch") }
+
+// ApplyBatch implements termraft.BatchApplier. It gives the Store one change for each entry, and one for the position.
+func (r *replica) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
+	changes := slices.Concat(entries, entries[len(entries)-1:])
+	for index, entry := range entries {
+		if objects.IsCommand(entry.Data) {
+			r.machine.RecordObjectCommand(entry)
+			changes[index].Data = append(encodeKey(objectPrefix, uint32(r.group)), entry.Data...)
+			continue
+		}
+		values[index] = r.machine.Apply(entry)
+		if changes[index].Data, err = r.encodeNextSlot(entry); err != nil {
+			return err
+		}
+	}
+	position := binary.BigEndian.AppendUint64(encodeKey(positionPrefix, 0), r.commandCount)
+	changes[len(entries)].Data = slices.Concat(position, r.machine.History.EncodeState())
+	results := make([]any, len(changes))
+	if err := r.Store.ApplyBatch(changes, results); err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		if result, isObject := results[index].(objects.Result); isObject {
+			values[index] = r.machine.EncodeObjectResult(entry.Index, result)
+		}
+	}
+	return nil
+}
+
+// encodeNextSlot returns the change that stores entry, which the scheduler has just applied.
+func (r *replica) encodeNextSlot(entry termraft.Entry) ([]byte, error) {
+	slot := uint32(r.commandCount % slotCount)
+	r.commandCount++
+	if slot > 0 {
+		return append(binary.BigEndian.AppendUint64(encodeKey(slotPrefix, slot), entry.Index), entry.Data...), nil
+	}
+	snapshot, err := r.machine.Scheduler.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	change := bytes.NewBuffer(encodeKey(slotPrefix, 0))
+	_, err = snapshot.WriteTo(change)
+	if closer, isCloser := snapshot.(io.Closer); isCloser {
+		err = errors.Join(err, closer.Close())
+	}
+	return change.Bytes(), err
+}
+
+// LoadAppliedIndex implements termraft.PersistentStateMachine.
+func (r *replica) LoadAppliedIndex() (uint64, error) {
+	index, err := r.Store.LoadAppliedIndex()
+	if err != nil || r.isLoaded {
+		return index, err
+	}
+	// A Store that is unavailable has an unfinished Restore, which the host repeats.
+	if err := r.loadMachine(); err != nil && !errors.Is(err, pebblestore.ErrUnavailable) {
+		return 0, err
+	}
+	return index, nil
+}
+
+// Restore implements termraft.StateMachine.
+func (r *replica) Restore(reader io.Reader) error {
+	if err := r.Store.Restore(reader); err != nil {
+		return err
+	}
+	return r.loadMachine()
+}
+
+// loadMachine sets the scheduler and the history to the state in the Store.
+func (r *replica) loadMachine() error {
+	r.isLoaded = true
+	position, err := ignoreNotFound(r.Get(encodeKey(positionPrefix, 0)))
+	if position == nil {
+		return err
+	}
+	r.commandCount = binary.BigEndian.Uint64(position)
+	for slot := range min(r.commandCount, (r.commandCount-1)%slotCount+1) {
+		if err := r.loadSlot(uint32(slot)); err != nil {
+			return fmt.Errorf("load slot %d of the scheduler of group %d: %w", slot, r.group, err)
+		}
+	}
+	return r.machine.History.RestoreState(bytes.NewReader(position[8:]))
+}
+
+func (r *replica) loadSlot(slot uint32) error {
+	value, err := r.Get(encodeKey(slotPrefix, slot))
+	if err != nil {
+		return err
+	}
+	if slot == 0 {
+		return r.machine.Scheduler.Restore(bytes.NewReader(value))
+	}
+	r.machine.ApplyToScheduler(termraft.Entry{Index: binary.BigEndian.Uint64(value), Data: value[8:]})
+	return nil
+}

@@ -1,0 +1,49 @@
+//go:build !previous_release
+
+// Package release holds the fleet's uses of API that the previous release lacks. With the build tag previous_release,
+// the fleet compiles against that release's library; see scenarios/cell/build.
+package release
+
+import (
+	"context"
+	"net/url"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
+	"github.com/lorimer-scheduling/termraft/scheduler"
+)
+
+// MakeClientURI returns the identity in a client's certificate.
+func MakeClientURI(clusterID string) *url.URL {
+	return trust.Identity{Kind: "worker", ClusterID: clusterID, Name: "fleet"}.MakeURI()
+}
+
+// FinalizeUpgrade fails while a host runs the previous release.
+func FinalizeUpgrade(ctx context.Context, host *termraft.Host) error {
+	if err := host.FinalizeUpgrade(ctx); err != nil || host.IsUpgradeFinalized() {
+		return err
+	}
+	return termraft.ErrUpgradeNotFinalized
+}
+
+// TrimLeaseClock returns command as its caller gave it to the scheduler's client.
+func TrimLeaseClock(command []byte) []byte { return scheduler.TrimLeaseClock(command) }
+
+// IsStaleLeaseClock reports whether code refuses a command for its lease clock.
+func IsStaleLeaseClock(code scheduler.Code) bool { return code == scheduler.CodeStaleLeaseClock }
+
+// GetTaskAttempt returns the attempt of task, or 0.
+func GetTaskAttempt(task *scheduler.Task) uint64 { return task.Attempt }
+
+// GetCommandAttempt returns the attempt that command names, if any.
+func GetCommandAttempt(command *scheduler.Command) (attempt uint64, exists bool) {
+	return command.Attempt, command.HasAttempt
+}
+
+// AppendFinish appends a command that finishes task in attempt, or in any if that is 0.
+func AppendFinish(buffer []byte, task, worker string, attempt uint64) []byte {
+	if attempt == 0 {
+		return scheduler.AppendFinishTask(buffer, task, worker)
+	}
+	return scheduler.AppendFinishAttempt(buffer, task, worker, attempt)
+}
