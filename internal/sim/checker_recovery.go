@@ -50,9 +50,11 @@ func (h *host) recordRecovery(plan *offline.Plan, options *offline.RecoveryOptio
 		case offline.Promote:
 			w.recordPromotion(before, &after.Replicas[i], options)
 		case offline.Discard:
+			// The agent would announce such a catalog. Its earlier entries are in the log that was retained for it.
+			isUnreadablePromotion := before.Group == wire.CatalogGroup && before.SnapshotError != "" && before.RecoveredAfter.Index != 0
 			if l := w.getGroup(before.Group); after.Replicas[i].Last == before.Last {
 				w.count("retained log")
-			} else if !l.hasServedSinceRecovery() {
+			} else if !l.hasServedSinceRecovery() && !isUnreadablePromotion {
 				w.fail("deletion", "group %d: the recovery deletes the log of host %d before the group has served", before.Group, h.id)
 			}
 		}

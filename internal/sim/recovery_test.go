@@ -39,8 +39,9 @@ func TestRecoveryRegressionSeeds(t *testing.T) {
 		2808, 4897, // a given-up copy of the catalog outdated the recovered one
 		809,      // a repeated recovery kept a source without its snapshot
 		485, 524, // a former member kept its retained log
-		2414, // a repeated recovery deleted a retained log
-		275,  // the catalog rejects the recovery, because the group had moved to a lost host
+		2414,  // a repeated recovery deleted a retained log
+		275,   // the catalog rejects the recovery, because the group had moved to a lost host
+		11168, // a promoted catalog without its snapshot is deleted at once
 		// The checker counted a call once in each lineage.
 		90, 757, 995, 1061, 1098, 1783, 1802, 2257, 2285, 3298, 3608, 3892, 4058, 4080, 4187, 4482, 4492, 4617, 4706, 4799,
 	} {
