@@ -61,6 +61,10 @@ type Config struct {
 	// AdvertiseAddr is the address that this host announces to the others. The default is its entry in Peers, or else
 	// the address on which it listens, unless that is unspecified.
 	AdvertiseAddr string
+	// RejoinAtNewAddress applies [AdoptOptions].Rejoin whenever the data directory has another advertised address than in
+	// its last run. By default such a host waits for an adoption, because the clients of a copy would write to the original
+	// cluster (journal/clones-and-copies.md). Set it if automation moves volumes, one host at a time, and never on a copy.
+	RejoinAtNewAddress bool
 	// Zone names the host's failure domain. The catalog and the managed groups spread their voters over zones.
 	Zone string
 	// Spare keeps the cluster from balancing voters onto this host while it has none. It still gets those that a group

@@ -12,7 +12,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/survey"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
-	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // Host is one process's share of a cluster: one data directory, one listening address, and one replica of each of any
@@ -75,6 +74,7 @@ func (h *Host) newCoreConfig() host.Config {
 		ChangeStreamRetention: c.ChangeStreamRetention, ChangeStreamBytes: c.ChangeStreamBytes,
 		SnapshotLogBytes: c.SnapshotLogBytes, SnapshotBytesPerSecond: c.SnapshotBytesPerSecond,
 		NewCatalogReplica: h.newCatalogReplica, DeadHostTimeout: c.DeadHostTimeout, IsSpare: c.Spare,
+		RejoinAtNewAddress: c.RejoinAtNewAddress,
 	}
 	for id, address := range c.Peers {
 		result.Peers[wire.HostID(id)] = address
@@ -88,15 +88,6 @@ func (h *Host) newCoreConfig() host.Config {
 		result.NewUnknownReplica = h.newUnknownReplica
 	}
 	return result
-}
-
-// AdoptDataDir declares that the directory at path, which was moved or copied, is the host's current and only one.
-// Without it, a host that finds its files replaced, or its address changed, assumes an outdated copy, and rejoins its
-// groups as a new member. That needs a majority of their other voters.
-//
-// The host must not be running. Adopting a directory that lacks anything the host ever wrote can lose committed data.
-func AdoptDataDir(path string) error {
-	return AdoptDataDirFS(vfs.OS(), path)
 }
 
 // ID returns the host's id.

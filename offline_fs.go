@@ -21,14 +21,6 @@ func InspectDataDirFS(filesystem vfs.FS, path string) (DataDirReport, error) {
 	return describeDataDir(inspection), nil
 }
 
-// AdoptDataDirFS is [AdoptDataDir] for a host whose [Config].FS is filesystem.
-func AdoptDataDirFS(filesystem vfs.FS, path string) error {
-	if err := storage.Adopt(host.NewLogOptions(filesystem, path), catalog.AdoptDirectory); err != nil {
-		return fmt.Errorf("termraft: adopt %q: %w", path, err)
-	}
-	return nil
-}
-
 // AcceptDataLossFS is [AcceptDataLoss] for a host whose [Config].FS is filesystem.
 func AcceptDataLossFS(filesystem vfs.FS, path string, groups ...GroupID) error {
 	err := storage.UpdateHostState(host.NewLogOptions(filesystem, path), func(stored *wire.StoredHost) error {

@@ -19,3 +19,5 @@ five rows of `TestOutcomeOfEachMoveAndCopy`.
 
 **Rejected.** One id for the whole branch: groups on disjoint hosts elect leaders independently, so no host could draw it. New replica ids for each
 late host would stop the groups whose majority is late.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

@@ -1,4 +1,4 @@
-# `init` on an emptied host that is cut off begins a second cluster (open)
+# `init` on an emptied host that is cut off begins a second cluster (outside the fault model)
 
 Known from [inventory.md](inventory.md), and reproduced by a model that tested the known limits.
 
@@ -7,10 +7,12 @@ Known from [inventory.md](inventory.md), and reproduced by a model that tested t
 **Why no fix exists.** Two runs: (a) a new cluster of one host; (b) this one. In both, the host has an empty directory, the same flags,
 and receives no packet. In (a) `init` must succeed, and in (b) it must not. The other hosts see only that a minority is silent.
 
-After the network heals, the hosts refuse each other for their incarnations and log it. Halting the new side then is wrong too: it
-observes the same as a healthy cluster that a retired host of an earlier one dials.
+After the network heals, the hosts refuse each other for their incarnations and log it. Halting at every such refusal is wrong, because a retired host
+that dials a healthy cluster causes one too. So a host halts its replicas only if it was empty at the start of this run, and more hosts of one other
+incarnation have reached it than its own cluster has had. It deletes nothing. The halt is not stored, so a restart ends it if the larger cluster was the retired one.
+A `remote` client compares the incarnation, so it never fails over to the second cluster.
 
 **What can be told apart** is fixed: [any host of `Peers` that answers](bug-init-misses-initialized-peers.md), and
 [a cluster that starts during the call](bug-init-reports-another-clusters-start.md).
 
-**Test.** `TestInitClusterOnAnIsolatedEmptiedHostBeginsNoSecondCluster`, expected to fail.
+**Tests.** `TestEmptiedHostThatWasInitializedAgainHaltsWhenItsClusterReachesIt`, `TestClientRefusesASecondClusterWithTheSameID`.

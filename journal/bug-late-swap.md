@@ -14,3 +14,5 @@ names. That one group needed `adopt` before too.
 **Tests.** `TestHostKeepsItsVotesIfItsSwapPartnerStartsLate`, `TestHostDoesNotWaitForItsSwapPartnerIfItsGroupsCanPromoteIt`.
 `TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry` expected new ids after the timeout. It now expects no answer while the
 copy waits, then starts the partner elsewhere, and repeats its checks with the new ids.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

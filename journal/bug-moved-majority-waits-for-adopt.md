@@ -1,6 +1,6 @@
-# A moved majority waits for `adopt` (open)
+# A moved majority waits for `adopt`
 
-Known from [clones-and-copies.md](clones-and-copies.md). It is the price of a safety rule.
+Known from [clones-and-copies.md](clones-and-copies.md). It is a safe refusal, and every new address now needs a command.
 
 **Symptom.** A new address for a sole voter, for a majority, or for one voter while another is down stops the groups until `adopt`. A majority
 that is remounted after its replacement waits for the other directories, or for `recover`. The status names the step.
@@ -10,4 +10,4 @@ committed an entry without host 3 and stopped. Host 3 and both directories have 
 Only the operator knows which it is. The same holds for one voter while another is down: host 1 is either moved, or an image from before
 an entry that its original committed with host 2, which is down.
 
-**Test.** `TestMovedMajorityServesWithoutAnAdoption`, expected to fail. `TestMajorityThatMovesToNewAddressesServesOnceItIsAdopted` shows that the step works.
+**Test.** `TestMajorityThatMovesToNewAddressesServesOnceItIsAdopted` shows that the step works.

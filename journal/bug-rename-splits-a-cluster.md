@@ -14,3 +14,5 @@ the branch, and is no copy. No original can run there.
 **Test.** The rows for renamed seeds of `TestOutcomeOfEachMoveAndCopy`.
 
 **Rejected.** Letting the renamed hosts confirm each other: the hosts of a drill with the original's names can do that too.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

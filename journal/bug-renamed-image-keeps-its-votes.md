@@ -16,3 +16,5 @@ voter needs `adopt`.
 **Test.** `TestOutcomeOfEachMoveAndCopy/copy/an_image_resolves_its_previous_name_to_itself`.
 
 **Wrong guess.** The journal said that the image looks the same as a renamed host. It does only to itself.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

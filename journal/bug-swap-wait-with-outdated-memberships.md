@@ -14,3 +14,5 @@ It also does if a recovery or a rebuild has replaced the lineage.
 **Test.** `TestHostDoesNotWaitForItsSwapPartnerIfItsGroupsHaveMoved`.
 
 **Rejected.** Asking only whether the partner is decommissioned misses a dead partner whose groups have been repaired.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

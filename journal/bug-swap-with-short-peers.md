@@ -16,3 +16,5 @@ never stored each other's address, the first is a moved host. Listing both in `P
 
 **Rejected.** Keeping the ids at once: an outdated image on the machine of a stopped host would vote. Refusing handshakes during the wait
 would end the check for a rollback early, and would not stop a sole voter.
+
+**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

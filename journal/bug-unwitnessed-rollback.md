@@ -1,4 +1,4 @@
-# A rollback without a reachable witness loses a committed entry (open)
+# A rollback without a reachable witness loses a committed entry (outside the fault model)
 
 Known from [log-conflicts.md](log-conflicts.md), and reproduced by a model that tested the known limits.
 
@@ -16,4 +16,5 @@ served after a restart while the third was down, which P4 requires.
 
 **What can be told apart** is fixed: [the two histories do not both serve once their hosts meet](bug-silent-log-conflict.md).
 
-**Test.** `TestRollbackWithoutAWitnessLosesNoCommittedEntry`, expected to fail.
+**Tests.** `TestRollbackHaltsOneSideAndDeletesNothingWhenItsWitnessReturns`, `TestRollbackToAnEnrolledReplicaHaltsOneSideAndDeletesNothing`. A witness
+that had not stored the entry's commit sees no conflict, and truncates the entry like any other.

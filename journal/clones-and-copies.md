@@ -148,3 +148,26 @@ move and copy, with what the hosts can observe and the outcome. It was written f
 | Another host answers at the previous address | A swap from an image | [A swap](bug-swap-with-short-peers.md) |
 | The id and the address of a move | A late host from an earlier image | [An image from before a move](bug-image-from-before-a-move.md) |
 | None | | [A copy with an original in `Peers`](bug-copy-with-an-original-in-peers.md), [a moved majority](bug-moved-majority-waits-for-adopt.md) |
+
+## A command instead of the inference
+
+The last row has no evidence, and a drill's clients wrote to the original. "A move needs no command" was a choice, and it is reversed: a directory
+at a new address connects to no host and serves nothing until `adopt` says what it is. It stores nothing about that run, so it can also return to its
+previous address.
+
+| Option | Verdict |
+|---|---|
+| `Open` fails | Simplest, but no status names the command, and peers report only a refused connection |
+| **The host runs, and refuses every handshake with the reason** | Chosen |
+| A drill draws a new incarnation | The incarnation is also the first catalog's lineage, and each copy is changed alone |
+| A drill stores a name that the handshake compares | An empty host would have to inherit it, and earlier clients would ignore it |
+| **A drill gets a new cluster id** | Chosen. Peers, certificates and clients of every release compare it. The directory keeps its former ids, which its databases' labels name |
+
+`RejoinAtNewAddress` restores the move without a command. It is off by default, because a copy that has it writes to the original.
+
+The detection of renames and swaps, the ids of moves, and the replacement of replica ids at the first handshake with an unmoved host are deleted: each
+decided a case that now waits for the operator. Three rules stay, because the command does not replace them. A copy that announces its original's address
+has no new address. Earlier releases told operators to run `adopt` for a drill, so adopted copies still ignore their stored addresses. And existing drills
+are kept apart only by their stored branch.
+
+The price is one command for each renamed or moved host. A `ListenAddr` that is unchanged counts as the same address, whatever it resolves to.

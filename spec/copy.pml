@@ -1,7 +1,8 @@
 /*
  * Hosts 0 to 2 run at their original addresses. Copies of their volumes start at new ones, and so does an empty host,
  * which joins the copies. Any process may be down, and the copied catalog keeps handing out the original addresses.
- * With CLONE, the copy of host 0 is given an original's address instead. Properties:
+ * The copies are adopted. With CLONE, they are given an original's address instead. With UNADOPTED, they have that address,
+ * and no command has run on them. Properties:
  *   is_separate  no original accepts a connection from a copy;
  *   one_process  a peer does not accept a clone while the original answers.
  */
@@ -27,7 +28,7 @@ inline toggle_copy(host) {
 #ifdef NO_DURABLE_SUSPICION
 		REMOVE_HOST(ignoring_copies, host);
 #endif
-#if !defined(NO_COPY_DETECTION) && !defined(CLONE)
+#if !defined(NO_COPY_DETECTION) && !defined(CLONE) && !defined(UNADOPTED)
 		if
 		:: !CONTAINS(registered_copies, host) && !(host == 2 && is_empty) -> ADD_HOSTS(ignoring_copies, BIT(host))
 		:: else
@@ -60,9 +61,15 @@ inline exchange_handshake(host, peer) {
 	}
 }
 
+#if defined(UNADOPTED) && !defined(NO_ADOPTION_WAIT)
+#define MAY_DIAL false
+#else
+#define MAY_DIAL true
+#endif
+
 inline dial_original(host, peer) {
 	d_step {
-		CONTAINS(running_copies & ~ignoring_copies, host) && !IS_NEW(host) && CONTAINS(running_originals, peer) ->
+		MAY_DIAL && CONTAINS(running_copies & ~ignoring_copies, host) && !IS_NEW(host) && CONTAINS(running_originals, peer) ->
 		printf("copy %d dials original %d\n", host, peer);
 		if
 #ifndef NO_PROBE

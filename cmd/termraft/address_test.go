@@ -1,16 +1,18 @@
 package main
 
 import (
+	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 )
 
-func TestMajorityKeepsItsVotesWithAnotherSpellingOfItsAddresses(t *testing.T) {
+func TestAdoptedMajorityKeepsItsVotesWithAnotherSpellingOfItsAddresses(t *testing.T) {
 	t.Parallel()
 	c := startRunbookCluster(t, 3)
 	for id := 1; id <= 2; id++ {
-		c.stopHost(id, syscall.SIGTERM)
+		c.stopAndAdoptHost(id)
 	}
 	for id := 1; id <= 2; id++ {
 		c.startHost(id, "--advertise-address="+strings.Replace(c.peers[id], ":", ":0", 1))
@@ -19,7 +21,7 @@ func TestMajorityKeepsItsVotesWithAnotherSpellingOfItsAddresses(t *testing.T) {
 }
 
 // A host whose --peers are all new starts as a copy, until it meets a host that is none.
-func TestHostsKeepTheirVotesWithAnotherSpellingOfAllPeers(t *testing.T) {
+func TestAdoptedHostsKeepTheirVotesWithAnotherSpellingOfAllPeers(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []string{"--replicas=1", "--replicas=3"} {
 		t.Run(replicas, func(t *testing.T) {
@@ -35,7 +37,7 @@ func TestHostsKeepTheirVotesWithAnotherSpellingOfAllPeers(t *testing.T) {
 			}
 			for _, ids := range [][]int{{1, 2}, {3}} {
 				for _, id := range ids {
-					c.stopHost(id, syscall.SIGTERM)
+					c.stopAndAdoptHost(id)
 				}
 				for _, id := range ids {
 					c.startHost(id, replicas)
@@ -44,4 +46,9 @@ func TestHostsKeepTheirVotesWithAnotherSpellingOfAllPeers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (c *runbookCluster) stopAndAdoptHost(id int) {
+	c.stopHost(id, syscall.SIGTERM)
+	runOfflineCommand(c.t, 0, "Adopted", "adopt", "--confirm", "--data-dir="+filepath.Join(c.directory, fmt.Sprint(id)))
 }

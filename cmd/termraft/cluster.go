@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 const (
@@ -102,6 +104,9 @@ func planClusterHosts(ctx context.Context, flags *clusterFlags) ([]*clusterHost,
 		peers = append(peers, fmt.Sprintf("%d=%s", index+1, addresses[2*clusterHostCount+index]))
 	}
 	for _, host := range hosts {
+		if err := adoptIntactDirectory(host.dataDirectory); err != nil {
+			return nil, err
+		}
 		host.arguments = append([]string{
 			"serve", fmt.Sprint("--id=", host.id), "--peers=" + strings.Join(peers, ","),
 			"--data-dir=" + host.dataDirectory,
@@ -163,4 +168,13 @@ Register a worker (its lease lasts %v), submit a task and see where it runs:
 
 Press Ctrl-C to stop.
 `, flags.leaseDuration, "http://"+hosts[1].httpAddress+"/v1/groups/1")
+}
+
+// adoptIntactDirectory keeps the votes of a host whose ports, like those of all its peers, may differ from the last run's.
+// The host itself handles a directory that is missing, in use, copied or damaged.
+func adoptIntactDirectory(path string) error {
+	if report, err := termraft.InspectDataDir(path); err == nil && report.Condition == termraft.ConditionIntact {
+		return termraft.AdoptDataDir(path)
+	}
+	return nil
 }

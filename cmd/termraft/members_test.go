@@ -123,7 +123,7 @@ func (c *runbookCluster) moveHost(id int) {
 	c.runCommand(0, "is safe to stop", "drain", id)
 	c.stopHost(id, syscall.SIGTERM)
 	c.runCommand(0, "the stored address", fmt.Sprint("members set-address ", id, " ", c.allocatePeerAddress(id)))
-	c.startHost(id)
+	c.startHost(id, "--rejoin-at-new-address")
 	c.runCommand(0, "", "status --wait ready", id)
 }
 

@@ -152,14 +152,17 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	runOfflineCommand(t, exitFailure, "no write-ahead log", "inspect", "--data-dir="+c.directory)
 	c.initializeHosts(1)
 	c.callGroups(1, http.MethodPut, "before")
-	runOfflineCommand(t, exitDirectoryLocked, "locked", "adopt", c.getDataFlag(1))
+	runOfflineCommand(t, exitDirectoryLocked, "locked", "adopt", "--confirm", c.getDataFlag(1))
 	c.killHosts(1)
 
 	original := c.directory
 	c.directory = t.TempDir()
 	require.NoError(t, os.CopyFS(c.directory, os.DirFS(original)))
 	runOfflineCommand(t, exitNeedsAttention, "is a copy", "inspect", c.getDataFlag(1))
-	runOfflineCommand(t, 0, "with 300 groups", "adopt", c.getDataFlag(1))
+	runOfflineCommand(t, exitNeedsAttention, "add --confirm", "adopt", c.getDataFlag(1))
+	runOfflineCommand(t, 0, "rejoin as new members", "adopt", "--rejoin", c.getDataFlag(1))
+	runOfflineCommand(t, exitNeedsAttention, `Host 1 of cluster "test": copied`, "inspect", c.getDataFlag(1))
+	runOfflineCommand(t, 0, "with 300 groups", "adopt", "--confirm", c.getDataFlag(1))
 	runOfflineCommand(t, 0, "\ncatalog ", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, 0, `Host 1 of cluster "test": intact`, "inspect", c.getDataFlag(1))
 	c.startHosts(1)
@@ -170,7 +173,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(segments[0]))
 	runOfflineCommand(t, exitNeedsAttention, "is missing", "inspect", c.getDataFlag(1))
-	runOfflineCommand(t, exitNeedsAttention, "damaged", "adopt", c.getDataFlag(1))
+	runOfflineCommand(t, exitNeedsAttention, "damaged", "adopt", "--confirm", c.getDataFlag(1))
 	runOfflineCommand(t, exitFailure, "first start the host", "accept-loss", c.getDataFlag(1))
 	c.directory = original
 	runOfflineCommand(t, exitFailure, "group 7 has entries", "accept-loss", c.getDataFlag(1), "--tombstones=7")
@@ -180,6 +183,7 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 
 // takeSchedulerBackup runs the scheduler's groups of a stopped single host in this process, and backs them up.
 func takeSchedulerBackup(t *testing.T, clusterID, dataDirectory string) []byte {
+	require.NoError(t, termraft.AdoptDataDir(dataDirectory)) // it listens on another port
 	host, err := termraft.Open(termraft.Config{
 		ClusterID: clusterID, HostID: 1, DataDir: dataDirectory, ListenAddr: "127.0.0.1:0",
 		Logger: slog.New(slog.DiscardHandler),

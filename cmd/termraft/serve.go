@@ -63,7 +63,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,
 		Peers: peers, ListenAddr: flags.listenAddress, ElectionTimeout: flags.electionTimeout,
 		AdvertiseAddr: flags.advertiseAddress, Zone: flags.zone, Metadata: flags.metadata,
-		DeadHostTimeout: flags.deadHostTimeout, Spare: flags.join && flags.zone == "",
+		DeadHostTimeout: flags.deadHostTimeout, RejoinAtNewAddress: flags.rejoinAtNewAddress, Spare: flags.join && flags.zone == "",
 		TLS: tlsConfig, InsecurePlaintext: flags.insecurePlaintext, Logger: logger, OnUnknownGroup: served.joinGroup,
 	})
 	if err != nil {

@@ -69,6 +69,7 @@ type serveFlags struct {
 	listenAddress, httpAddress, clientAddress string
 	advertiseAddress, probeAddress, zone      string
 	tlsFiles                                  certs.Files
+	rejoinAtNewAddress                        bool
 	join, stopOnStdinClose                    bool
 	insecurePlaintext, insecureRemoteClients  bool
 	// metadata has the addresses as they were given. A client verifies the certificate against the name that it dials.
@@ -117,6 +118,8 @@ Each flag can also be set in the environment: --data-dir is TERMRAFT_SERVE_DATA_
 	flags.StringVar(&f.listenAddress, "listen", "", "address of the peer port (default: this host's entry in --peers)")
 	flags.StringVar(&f.advertiseAddress, "advertise-address", "",
 		"peer address that this host announces to the others (default: its entry in --peers)")
+	flags.BoolVar(&f.rejoinAtNewAddress, "rejoin-at-new-address", false,
+		`if the advertised address has changed, act as after "termraft adopt --rejoin"; never set it on a copy`)
 	flags.StringVar(&f.zone, "zone", "", "failure domain of this host; every group spreads its voters over zones")
 	flags.StringVar(&f.httpAddress, "http-address", "127.0.0.1:7101", "address of the HTTP API")
 	flags.StringVar(&f.clientAddress, "client-address", "127.0.0.1:7201", "address of the pipelined protocol")

@@ -25,7 +25,6 @@ func reserveAddress(t *testing.T) string {
 
 // readValues runs the example in directory until it has printed three values, then sends it SIGKILL.
 func readValues(t *testing.T, directory string, arguments ...string) (values []int) {
-	arguments = append(arguments, reserveAddress(t), reserveAddress(t), reserveAddress(t))
 	command := testmain.NewCommand(t, directory, arguments...)
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)
@@ -47,7 +46,9 @@ func readValues(t *testing.T, directory string, arguments ...string) (values []i
 
 func TestCounterContinuesAfterKill(t *testing.T) {
 	directory, previous := t.TempDir(), 0
-	values := append(readValues(t, directory, "-init"), readValues(t, directory)...)
+	addresses := []string{reserveAddress(t), reserveAddress(t), reserveAddress(t)}
+	values := readValues(t, directory, append([]string{"-init"}, addresses...)...)
+	values = append(values, readValues(t, directory, addresses...)...)
 	for _, value := range values {
 		if value <= previous {
 			t.Fatalf("two runs printed %v, expected increasing values", values)

@@ -22,6 +22,8 @@ type Histories interface {
 	GetHistoryID() uint64
 	// CompareHistory classifies a database of group that has appliedIndex, and historyID in its label.
 	CompareHistory(historyID uint64, group wire.GroupID, appliedIndex uint64) task.HistoryMatch
+	// ListFormerClusterIDs returns the ids of the clusters from which the data directory was copied.
+	ListFormerClusterIDs() []string
 }
 
 // label is stored as the owner, lineageSeparator and the decimal lineage, and then, unless historyID is zero,
@@ -41,8 +43,24 @@ const (
 	tagFormat        = "%x at index %d"
 )
 
-func (m *Machine) formatOwner() string {
-	return fmt.Sprintf("group %d of cluster %q", m.Group.ID, m.ClusterID)
+func (m *Machine) formatOwner() string { return formatOwner(m.Group.ID, m.ClusterID) }
+
+func formatOwner(group wire.GroupID, clusterID string) string {
+	return fmt.Sprintf("group %d of cluster %q", group, clusterID)
+}
+
+// cutOwner returns the rest of a label that names this group, in this cluster or in one from which it was copied.
+func (m *Machine) cutOwner(text string) (numbers string, isOwned bool) {
+	clusterIDs := []string{m.ClusterID}
+	if m.Histories != nil {
+		clusterIDs = append(clusterIDs, m.Histories.ListFormerClusterIDs()...)
+	}
+	for _, clusterID := range clusterIDs {
+		if numbers, isOwned = strings.CutPrefix(text, formatOwner(m.Group.ID, clusterID)+lineageSeparator); isOwned {
+			break
+		}
+	}
+	return numbers, isOwned
 }
 
 // storeLabel halts the machine after an error.
@@ -112,7 +130,7 @@ func (m *Machine) loadLabel() (stored label, err error) {
 	if text == "" {
 		return label{}, nil
 	}
-	numbers, isOwned := strings.CutPrefix(text, m.formatOwner()+lineageSeparator)
+	numbers, isOwned := m.cutOwner(text)
 	if !isOwned {
 		m.ownerErr = fmt.Errorf("the database belongs to %s, expected %s", text, m.formatOwner())
 		return label{}, fmt.Errorf("%w; restart with the right database or an empty one", m.ownerErr)

@@ -61,6 +61,8 @@ type Agent struct {
 	isDeclaredLost, isDecommissioned bool
 	hasDisconnectedClone             bool
 
+	// secondClusterErr is why haltBesideLargerCluster has halted the replicas, or nil.
+	secondClusterErr error
 	// joinedAt is when this run has learned its incarnation.
 	now, startedAt, joinedAt, deadline time.Duration
 	isIdle                             bool
@@ -81,7 +83,6 @@ type Agent struct {
 	initialization           initialization
 	offer                    offer
 	founding                 survey
-	swapSurvey, voteSurvey   survey
 	bootstrapHost            bootstrapHost
 	recovery                 recovery
 	restoreComparison        restoreComparison
@@ -143,7 +144,6 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	a.answerPinQueries()
 	a.advanceLocalCalls()
 	a.advanceRestoreComparison()
-	a.advanceSwap()
 	if a.host.IsVerified {
 		a.lookUpUncheckedHosts()
 		a.discoverCatalog()
@@ -160,6 +160,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainCatalogVoters()
 		a.maintainPlacement()
 	}
+	a.haltBesideLargerCluster()
 	a.separateCopy()
 	a.disconnectClone()
 	a.publishClusterError()

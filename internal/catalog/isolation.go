@@ -26,6 +26,9 @@ func (a *Agent) describeRefusal() error {
 
 // describeIsolation returns why the host is not part of a cluster, or nil.
 func (a *Agent) describeIsolation() error {
+	if err := cmp.Or(a.registry.GetAdoptionError(), a.secondClusterErr); err != nil {
+		return err
+	}
 	if a.isDeclaredLost {
 		return describeDeclaredLoss(a.self)
 	}

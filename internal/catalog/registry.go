@@ -26,17 +26,18 @@ type Registry struct {
 	contacts []wire.HostID
 	// processes holds the one of each peer that was last admitted.
 	processes map[wire.HostID]process
+	// foreignHosts holds the incarnation of each host that was refused for it. It is nil unless the run began uninitialized.
+	foreignHosts map[wire.HostID]uint64
 	// hasMetOriginal says that this run has admitted a host that is neither empty nor a copy.
 	hasMetOriginal bool
 	// uncheckedHosts lists the peers with peerRecord.IsUnchecked that have had a handshake since the agent's last step.
 	uncheckedHosts       []wire.HostID
 	isAddressUnconfirmed bool
-	swap                 addressSwap
 
 	hasNewAddress bool
-	// joinsFromNewAddress is set by NewRegistry, and joinOnce guards a later call of RegistryConfig.OnJoinFromNewAddress.
-	joinsFromNewAddress bool
-	joinOnce            sync.Once
+	// adoptionErr and isRejoining are set by NewRegistry.
+	adoptionErr error
+	isRejoining bool
 	// reportedDuplicate is the last other process with this host's id that was passed to OnDuplicateID.
 	reportedDuplicate atomic.Uint64
 	// previousProcess is registryContent.Process as it was stored.
@@ -52,8 +53,10 @@ type RegistryConfig struct {
 	Host wire.HostID
 	// Address is the one that the host announces, or empty.
 	Address string
-	// IsOwnAddress, if set, reports whether another address than Address leads to this host's listener too.
-	IsOwnAddress func(address string) bool
+	// ListenAddress is the configured string from which Address was resolved, or empty if Address is configured itself.
+	ListenAddress string
+	// RejoinsAtNewAddress gives a directory at a new address new replica ids, as RecordRejoin does.
+	RejoinsAtNewAddress bool
 	// Peers holds the configured addresses.
 	Peers map[wire.HostID]string
 	// OnChange is called when there is something to store. It must not block.
@@ -65,8 +68,6 @@ type RegistryConfig struct {
 	FetchHandshakeInfos func(host wire.HostID, addresses []string, handshakeInfo []byte) [][]byte
 	// OnDuplicateID, if set, is called when a peer has met another process with this host's id.
 	OnDuplicateID func(error)
-	// OnJoinFromNewAddress, if set, must post a loop.JoinFromNewAddress. It is called during a handshake.
-	OnJoinFromNewAddress func()
 }
 
 type registryContent struct {
@@ -86,23 +87,22 @@ type registryContent struct {
 	IsFromFormat1 bool `json:"from_format_1,omitempty"`
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.
 	RestoredGroups []report `json:"restored_groups,omitempty"`
-	// Address is the one that the last run announced.
-	Address string `json:"address,omitempty"`
+	// Address is the one that the last run announced, and ListenAddress is its RegistryConfig.ListenAddress.
+	Address       string `json:"address,omitempty"`
+	ListenAddress string `json:"listen_address,omitempty"`
 	// Process is RegistryConfig.Process of the last run.
 	Process uint64 `json:"process,omitempty"`
-	// FormerName is set from a rename until a peer has confirmed it. PeersHash is that of the last Peers that were not in doubt.
-	FormerName formerName `json:"former_name,omitzero"`
-	PeersHash  uint64     `json:"peers_hash,omitempty"`
-	// Moves holds the directory's moves to its branch.Depth and to the next one, by depth. It is replaced, never modified.
-	Moves map[int]directoryMove `json:"moves,omitempty"`
-	// PreparedMoveID is the id of a move that is not stored in Moves yet. See PrepareMove.
-	PreparedMoveID uint64 `json:"prepared_move,omitempty"`
+	// PeersHash is that of the last Peers that were not in doubt.
+	PeersHash uint64 `json:"peers_hash,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.
 	DirectoryToken uint64 `json:"token,omitempty"`
-	// HasMoved says that the replicas still have the ids that they had at an earlier address. IsAdopted says that the
-	// next run keeps them, whatever its address.
-	HasMoved  bool `json:"moved,omitempty"`
-	IsAdopted bool `json:"adopted,omitempty"`
+	// HasMoved says that an earlier release has stored a new Address while the replicas kept their ids.
+	HasMoved bool `json:"moved,omitempty"`
+	// IsAdopted says that the next run keeps the replica ids, and IsRejoining that it replaces them, whatever its address.
+	IsAdopted   bool `json:"adopted,omitempty"`
+	IsRejoining bool `json:"rejoining,omitempty"`
+	// FormerClusterIDs lists the clusters from which the directory was copied. The labels of its databases may name them.
+	FormerClusterIDs []string `json:"former_cluster_ids,omitempty"`
 	// IsCopy says that the host may be part of a copy of its cluster, so that the stored addresses lead to the original.
 	IsCopy bool `json:"copy,omitempty"`
 	// IsClone says that the host is known to be a copy: its original ran at the same time, or it has had a leader
@@ -149,9 +149,8 @@ type peerRecord struct {
 	Registered string `json:"registered,omitempty"`
 	// IsUnchecked says that the host had no other address of the peer when it stored Announced. ConflictingAddress is one that
 	// has been reported since, and that the next handshake checks.
-	IsUnchecked        bool     `json:"unchecked,omitempty"`
-	ConflictingAddress string   `json:"rival,omitempty"`
-	Move               peerMove `json:"move,omitzero"`
+	IsUnchecked        bool   `json:"unchecked,omitempty"`
+	ConflictingAddress string `json:"rival,omitempty"`
 	// HistoryID is from the peer's last handshake, and MetInHistoryID is the one that this host had then.
 	HistoryID      uint64 `json:"history,omitempty"`
 	MetInHistoryID uint64 `json:"met_in,omitempty"`
@@ -195,8 +194,10 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	}
 	r.isProtocol6Finalized.Store(state.IsProtocol6Finalized)
 	r.previousProcess, r.content.Process = content.Process, config.Process
+	if state.Incarnation == 0 {
+		r.foreignHosts = map[wire.HostID]uint64{}
+	}
 	r.compareAddresses()
-	r.content.PreparedMoveID = 0
 	return r, err
 }
 

@@ -62,9 +62,7 @@ func (r *Registry) handleAddressProbe(host wire.HostID, g *handshakeInfo) {
 	if r.checkAdmission(host, g) != nil {
 		return
 	}
-	if g.ProbedAddress == r.config.Address {
-		r.confirmAddress(g.ProbedAddress)
-	}
+	r.confirmAddress(g.ProbedAddress)
 	if g.IsAddressUnconfirmed {
 		r.sendAddressProbe(host, g.Address, false)
 	}

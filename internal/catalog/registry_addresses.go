@@ -27,10 +27,10 @@ func (r *Registry) GetAddresses(host wire.HostID) []string {
 
 // listAddresses is GetAddresses for a caller that holds the mutex.
 func (r *Registry) listAddresses(host wire.HostID) (addresses []string) {
-	peer := r.getUsablePeer(host)
-	if host == r.swap.partner {
-		peer.Announced = r.swap.previousAddress
+	if r.adoptionErr != nil {
+		return nil
 	}
+	peer := r.getUsablePeer(host)
 	for _, address := range []string{r.getLocalAddress(host), peer.Announced, peer.Registered, peer.ConflictingAddress} {
 		if address != "" && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)

@@ -55,7 +55,6 @@ func (c *registryContent) joinBranch(g *handshakeInfo, wasCopy bool) (hasChanged
 	case !wasCopy, (g.hasBranch() || c.IsNew) && g.Branch.Depth > previous.Depth, g.hasBranch() && previous.hasLeft(g.Branch):
 		c.Branch = g.Branch
 		c.Branch.IsPending = g.Branch.IsPending || g.Branch.Depth == 0 // an empty peer may have none
-		c.HasMoved = c.HasMoved && c.Branch.IsPending
 	}
 	return c.Branch != previous
 }

@@ -14,7 +14,7 @@ const (
 	outcomeKeepsIDs joinOutcome = "joins with its replica ids"
 	outcomeNewIDs   joinOutcome = "joins with new replica ids"
 	outcomeApart    joinOutcome = "has no connection"
-	outcomeWaits    joinOutcome = "takes part in no group"
+	outcomeWaits    joinOutcome = "waits for an adoption"
 )
 
 type imageSet = map[wire.HostID]wire.HostState
@@ -36,17 +36,6 @@ func startBesideSeeds(o startOptions) func(*registryNetwork, imageSet) (subject,
 		member = n.startHosts(images, "a", 1, 2, 3)
 		return n.startHost(4, images[4], o), member
 	}
-}
-
-// renameSeeds starts the seeds with the names b1 to b3 for their listeners, and lets them have a leader.
-func renameSeeds(n *registryNetwork, images imageSet, hasAlias bool) (last *registryProcess) {
-	for host := wire.HostID(1); host <= 3; host++ {
-		last = n.startHost(host, images[host], startOptions{
-			address: seedsAtB[host], peers: seedsAtB, ownAddress: seedsAtA[host], hasAlias: hasAlias,
-		})
-	}
-	n.electLeader()
-	return last
 }
 
 // startWithoutSeeds starts hosts 4 and 5 at their addresses, with Peers at which no host answers.
@@ -91,75 +80,47 @@ var moveCases = []addressCase{
 				n.startHost(3, images[3], startOptions{address: "c3", peers: formatPeers("b", 1)})
 		}},
 	{"restart", "nothing is new", outcomeKeepsIDs, startBesideSeeds(startOptions{address: "a4", peers: seedsAtA})},
-	{"one host moves, or its image starts while it is down", "a new address beside unmoved Peers", outcomeNewIDs,
+	{"one host moves, or its image starts while it is down", "a new address", outcomeWaits,
 		startBesideSeeds(startOptions{address: "b4", peers: seedsAtA})},
+	{"one host is renamed", "a new address", outcomeWaits, startBesideSeeds(startOptions{address: "b4", peers: seedsAtA, alias: "a4"})},
+	{"one host moves and rejoins", "the operator's decision", outcomeNewIDs,
+		startBesideSeeds(startOptions{address: "b4", peers: seedsAtA, rejoins: true})},
+	{"an earlier release has begun a move", "the ids are from before the stored address", outcomeWaits,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			moved := n.startHosts(images, "a", 4)
+			moved.content.HasMoved, moved.content.Branch.IsPending = true, true
+			images[4] = n.stopHosts()[4]
+			return startBesideSeeds(startOptions{address: "a4", peers: seedsAtA})(n, images)
+		}},
 	{"one host moves and is adopted", "the operator's decision", outcomeKeepsIDs,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			images[4] = adoptImage(images[4])
 			return startBesideSeeds(startOptions{address: "b4", peers: seedsAtA})(n, images)
 		}},
-	{"one host is renamed", "a peer reaches it at its previous address", outcomeKeepsIDs,
-		startBesideSeeds(startOptions{address: "b4", peers: seedsAtA, ownAddress: "a4", hasAlias: true})},
-	{"one host is renamed, and a peer dials it first", "a peer reaches it at its previous address", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			subject, member = startBesideSeeds(startOptions{address: "b4", peers: seedsAtA, ownAddress: "a4", hasAlias: true})(n, images)
-			member.connectTo(subject)
-			return subject, member
-		}},
-	{"the seeds are renamed, and another host starts later", "it reaches them at their previous addresses", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			return renameSeeds(n, images, true), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtA})
-		}},
-	{"the seeds are renamed in all Peers, and another host starts later", "each reaches the other at its previous address", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			return renameSeeds(n, images, true), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB})
-		}},
-	{"a moved cluster's seeds are renamed, and another host starts later", "each reaches the other at its previous address", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			n.startHosts(images, "c", 1, 2, 3, 4)
-			images = n.stopHosts()
-			for host, address := range formatPeers("c", 1, 2, 3) {
-				subject = n.startHost(host, images[host], startOptions{address: seedsAtB[host], peers: seedsAtB, ownAddress: address, hasAlias: true})
-			}
-			n.electLeader()
-			return subject, n.startHost(4, images[4], startOptions{address: "c4", peers: seedsAtB})
-		}},
-	{"two hosts swap addresses, and Peers lists both", "Peers gives the previous address to another host", outcomeKeepsIDs,
+	{"two hosts swap addresses, and Peers lists both", "a new address", outcomeWaits,
 		startBesideSeeds(startOptions{address: "a5", peers: map[wire.HostID]string{1: "a1", 4: "a5", 5: "a4"}})},
-	{"two hosts swap addresses, and Peers lists the seeds", "the other host answers at the previous address", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			subject, member = startBesideSeeds(startOptions{address: "a5", peers: seedsAtA})(n, images)
-			n.connectHosts()
-			n.startHost(5, images[5], startOptions{address: "a4", peers: seedsAtA})
-			return subject, member
-		}},
-	{"a host, or its image, has the address of one that is down", "no host answers at the previous address yet", outcomeWaits,
+	{"a host, or its image, has the address of one that is down", "a new address", outcomeWaits,
 		startBesideSeeds(startOptions{address: "a5", peers: seedsAtA})},
-	{"all hosts move, and one starts later", "all its Peers are new, and none knows it elsewhere", outcomeKeepsIDs,
+	{"all hosts move, and one starts later", "the operator's decision", outcomeKeepsIDs,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			member = n.startHosts(images, "b", 1, 2, 3)
-			return n.startHost(4, images[4], startOptions{address: "b4", peers: seedsAtB}), member
-		}},
-	{"all hosts move, and one starts later behind a proxy", "the address in the others' Peers leads to it", outcomeKeepsIDs,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			member = n.startHosts(images, "b", 1, 2)
-			return n.startHost(3, images[3], startOptions{address: "proxy3", peers: seedsAtB, ownAddress: "b3", hasAlias: true}), member
+			return n.startHost(4, adoptImage(images[4]), startOptions{address: "b4", peers: seedsAtB}), member
 		}},
 	{"all Peers change to private routes", "a peer reaches it at its unchanged address", outcomeKeepsIDs,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			for host, address := range seedsAtA {
 				member, subject = subject, n.startHost(host, images[host], startOptions{
-					address: address, peers: seedsAtB, ownAddress: seedsAtB[host], hasAlias: true,
+					address: address, peers: seedsAtB, alias: seedsAtB[host],
 				})
 			}
 			return subject, member
 		}},
-	{"one host of a moved cluster moves again", "a new address beside unmoved Peers", outcomeNewIDs,
+	{"one host of a moved cluster moves again and rejoins", "the operator's decision", outcomeNewIDs,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			n.startHosts(images, "b", 1, 2, 3, 4)
 			images = n.stopHosts()
 			member = n.startHosts(images, "b", 1, 2, 3)
-			return n.startHost(4, images[4], startOptions{address: "c4", peers: seedsAtB}), member
+			return n.startHost(4, images[4], startOptions{address: "c4", peers: seedsAtB, rejoins: true}), member
 		}},
 	{"a host is left behind by a move", "the others have had a leader without it", outcomeApart,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
@@ -193,10 +154,10 @@ var copyCases = []addressCase{
 	{"an image starts beside its original", "another process answers at the known address", outcomeApart,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			member = n.startHosts(images, "a", 1, 2, 3, 4)
-			return n.startHost(4, images[4], startOptions{address: "b4", peers: seedsAtA}), member
+			return n.startHost(4, images[4], startOptions{address: "b4", peers: seedsAtA, rejoins: true}), member
 		}},
 	{"a drill has only new addresses", "its address and all its Peers are new", outcomeApart,
-		startBesideSeeds(startOptions{address: "b4", peers: seedsAtB})},
+		startBesideSeeds(startOptions{address: "b4", peers: seedsAtB, rejoins: true})},
 	{"a drill's host announces its original's address", "all its Peers are new", outcomeApart,
 		startBesideSeeds(startOptions{address: "b4", advertised: "a4", peers: seedsAtB})},
 	{"another host of a drill announces its original's address", "that address does not lead to it", outcomeApart,
@@ -212,35 +173,24 @@ var copyCases = []addressCase{
 			member = n.startHosts(images, "c", 1, 2, 3)
 			return n.startHost(4, images[4], startOptions{address: "b4", advertised: "c4", peers: seedsAtB}), member
 		}},
-	{"an image resolves its previous name to itself", "no peer reaches it at that name", outcomeNewIDs,
-		startBesideSeeds(startOptions{address: "b4", peers: seedsAtA, ownAddress: "a4"})},
-	{"a drill resolves its previous names to itself, and an original dials it", "no peer reaches it at those names", outcomeApart,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			return renameSeeds(n, images, false), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB})
-		}},
 	{"a drill is renamed, and gets the original's Peers", "it has had a leader among copies", outcomeApart,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			n.startHosts(images, "b", 4, 1, 2, 3)
 			images[4] = n.stopHosts()[4]
-			return startBesideSeeds(startOptions{address: "c4", peers: seedsAtA, ownAddress: "b4", hasAlias: true})(n, images)
+			return startBesideSeeds(startOptions{address: "c4", peers: seedsAtA, alias: "b4", rejoins: true})(n, images)
 		}},
-	{"an image from before a move of all hosts starts at a third address", "Peers names another address for it", outcomeApart,
+	{"an image from before a move of all hosts starts at a third address", "a new address", outcomeWaits,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			member = n.startHosts(images, "b", 1, 2)
 			return n.startHost(3, images[3], startOptions{address: "c3", peers: formatPeers("b", 1, 2)}), member
 		}},
-	{"an image from before a move of all hosts replaces the moved directory", "a peer has met another move of it", outcomeApart,
+	{"an image from before a move of all hosts replaces the moved directory", "a new address", outcomeWaits,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			member = n.startHosts(images, "b", 1, 2, 3)
 			n.stopHosts(n.listeners["b3"])
 			return n.startHost(3, images[3], startOptions{address: "b3", peers: seedsAtB}), member
 		}},
-	{"a drill from before a move gets the moved cluster's Peers", "a peer has met another move of it", outcomeApart,
-		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
-			image, member := startDrillBeforeMove(n, images)
-			return n.startHost(3, image, startOptions{address: "c3", peers: formatPeers("b", 1, 2)}), member
-		}},
-	{"a drill from before a move gets those Peers and a new address", "a peer has met another move of it", outcomeApart,
+	{"a drill from before a move gets those Peers and a new address", "a new address", outcomeWaits,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			image, member := startDrillBeforeMove(n, images)
 			return n.startHost(3, image, startOptions{address: "d3", peers: formatPeers("b", 1, 2)}), member
@@ -264,9 +214,6 @@ func TestOutcomeOfEachMoveAndCopy(t *testing.T) {
 				if actual != c.expected || member.hasNewIDs {
 					t.Fatalf("the subject %s, expected that it %s (%s); the member has new ids: %t", actual, c.expected, c.evidence, member.hasNewIDs)
 				}
-				if actual == outcomeWaits {
-					return
-				}
 				n.electLeader()
 				clear(subject.connected)
 				if n.connectHosts(); getJoinOutcome(subject, member) != actual {
@@ -279,12 +226,12 @@ func TestOutcomeOfEachMoveAndCopy(t *testing.T) {
 
 func getJoinOutcome(subject, member *registryProcess) joinOutcome {
 	switch {
+	case len(subject.connected) == 0 && subject.GetAdoptionError() != nil:
+		return outcomeWaits
 	case !subject.connected[member]:
 		return outcomeApart
 	case subject.hasNewIDs:
 		return outcomeNewIDs
-	case subject.GetSwapPartner() != 0:
-		return outcomeWaits
 	}
 	return outcomeKeepsIDs
 }

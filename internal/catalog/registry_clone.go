@@ -8,9 +8,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// A copy whose Peers has an address of the original looks like a host that has moved, and would be admitted as soon as
-// its original restarts. But a directory that is at a new address while its id runs elsewhere is certainly a copy. It
-// stores that, and from then on connects only to other copies.
+// A directory that is at a new address while its id runs elsewhere is a copy, whatever the operator has declared. It stores
+// that, and from then on connects only to other copies. Otherwise it would be admitted as soon as its original restarts.
 
 // markAsClone handles the evidence that another copy of this directory runs, or of that of a peer with which it has moved.
 // A host that has kept its address is the original, and an empty one only replaces a machine that is still running.
@@ -64,4 +63,27 @@ func (a *Agent) disconnectClone() {
 			a.environment.Disconnect(host)
 		}
 	}
+}
+
+// separateCopy makes a clone of a copy that has had a leader, because its logs no longer continue the original's.
+func (a *Agent) separateCopy() {
+	if a.host.HasHadLeader && a.registry.markCopyAsClone() {
+		a.hasDisconnectedClone = true // it has met no original
+	}
+}
+
+// markCopyAsClone reports whether the host has only now become a clone. One that markAsClone has marked may still be
+// connected to its original.
+func (r *Registry) markCopyAsClone() (isNewClone bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	c := &r.content
+	if c.IsCopy && (!c.IsClone || c.Branch.IsPending) {
+		isNewClone, c.IsClone = !c.IsClone, true
+		if c.Branch.IsPending {
+			c.Branch = branch{Depth: c.Branch.Depth + 1}
+		}
+		r.revision++
+	}
+	return isNewClone
 }

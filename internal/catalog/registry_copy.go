@@ -14,35 +14,19 @@ import (
 // compareAddresses finds out at the start whether the directory has moved, and whether its Peers have.
 func (r *Registry) compareAddresses() {
 	c, config := &r.content, &r.config
-	// The registry of an early release has no Address.
+	// A directory from a release with protocol version 4 has no Address.
 	previous := cmp.Or(c.Address, c.Peers[config.Host].Registered)
+	if r.adoptionErr = r.checkNewAddress(previous); r.adoptionErr != nil {
+		return
+	}
 	r.hasNewAddress = previous != "" && previous != config.Address
-	// Another name for the same listener keeps its replica ids once a peer has confirmed that. Until then it is a copy,
-	// since the image of a machine can resolve its original's name to itself.
-	isRenamed := r.hasNewAddress && config.IsOwnAddress != nil && config.IsOwnAddress(previous)
 	formerAddresses := c.listKnownAddresses()
-	var hasUnmovedPeer, hasMovedPeer, isPreviousReassigned bool
+	var hasUnmovedPeer, hasMovedPeer bool
 	for host, address := range config.Peers {
 		if host != config.Host {
 			hasUnmovedPeer = hasUnmovedPeer || slices.Contains(formerAddresses[host], address)
 			hasMovedPeer = hasMovedPeer || cmp.Or(c.Peers[host].Announced, c.Peers[host].Registered) != ""
-			isPreviousReassigned = isPreviousReassigned || address == previous
 		}
-	}
-	if r.hasNewAddress && !isRenamed || c.IsAdopted {
-		c.FormerName = formerName{}
-	}
-	// No original runs at an address that the operator has given to another host.
-	mayBeImage := r.hasNewAddress && !isPreviousReassigned && !c.IsAdopted && r.incarnation != 0
-	switch partner := r.findSwapPartner(formerAddresses); {
-	case !mayBeImage, isRenamed && c.Branch.IsPending:
-	case isRenamed:
-		c.FormerName, c.HasMoved = formerName{Address: previous, Depth: c.Branch.Depth}, true
-	case hasUnmovedPeer && partner != 0:
-		r.swap = addressSwap{partner: partner, previousAddress: previous}
-	default:
-		r.joinsFromNewAddress = hasUnmovedPeer
-		c.HasMoved = !hasUnmovedPeer
 	}
 	hasLeftPeers := !hasUnmovedPeer && (config.Address == "" && hasMovedPeer || config.Address != "" && r.hasNewAddress)
 	peersHash := hashPeers(config.Peers)
@@ -51,15 +35,19 @@ func (r *Registry) compareAddresses() {
 	if !r.isAddressUnconfirmed {
 		c.PeersHash = peersHash
 	}
-	if hasLeftPeers || mayBeImage && isRenamed {
+	if hasLeftPeers {
 		c.markAsCopy()
-		r.beginMove()
+		c.Branch.IsPending = true
 	} else if c.IsAdopted {
 		c.Branch = c.Branch.reopen()
 	}
 	r.hasNewAddress = r.hasNewAddress || c.IsAdopted && c.IsCopy // an adopted clone can be found to be one again
-	c.IsAdopted = false
-	c.Address = cmp.Or(r.swap.previousAddress, config.Address)
+	c.IsAdopted, c.IsRejoining, c.HasMoved = false, false, false
+	c.Address, c.ListenAddress = config.Address, config.ListenAddress
+	if own, isStored := c.Peers[config.Host]; isStored && config.Address == "" {
+		own.Registered = "" // the next run would take it for the previous address
+		c.Peers[config.Host] = own
+	}
 }
 
 // listKnownAddresses returns the addresses at which the directory knows each peer.

@@ -29,10 +29,8 @@ type handshakeInfo struct {
 	// ProbedAddress, beside ConflictingProcess, is the previous address of that process, which the sender has dialed. Beside an
 	// empty ConflictingProcess it is the address that the sender has stored for the receiver.
 	ProbedAddress string `json:"probed,omitempty"`
-	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed. FormerName and Moves are those of registryContent.
-	IsAddressUnconfirmed bool                  `json:"unconfirmed,omitempty"`
-	FormerName           formerName            `json:"former_name,omitzero"`
-	Moves                map[int]directoryMove `json:"moves,omitempty"`
+	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed.
+	IsAddressUnconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
@@ -48,13 +46,16 @@ func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: currentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
-		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
+		IsAddressUnconfirmed: r.isAddressUnconfirmed,
 	}
 }
 
 // CheckHandshakeInfo returns why host, which has sent data in a handshake, is refused. Otherwise it stores its address.
 // For a process that is new to this host, it may wait for RegistryConfig.FetchHandshakeInfos.
 func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
+	if r.adoptionErr != nil {
+		return r.adoptionErr
+	}
 	var g handshakeInfo
 	if err := json.Unmarshal(data, &g); err != nil {
 		return fmt.Errorf("decode the handshake info of host %d: %w", host, err)
@@ -76,25 +77,19 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if err := r.probePreviousAddress(host, &g); err != nil {
 		return err
 	}
-	isUnconfirmed := r.checkOwnAddress(host, &g)
+	isUnconfirmed := r.checkOwnAddress(&g)
 	if err := r.checkCloneStatus(host, &g); err != nil {
-		return err
-	}
-	if err := r.checkMove(host, &g); err != nil {
 		return err
 	}
 	isNewProcess := !r.hasAdmitted(host, g.getProcess())
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
-	r.joinUnmovedHost(&g)
 	if isUnconfirmed { // the next run must not take the sender for an unmoved peer
 		return nil
 	}
-	r.confirmSwap(&g)
 	r.recordHistory(host, &g)
 	r.compareCopyStatus(&g)
-	r.recordMove(host, &g)
 	r.storeAnnouncedAddress(host, &g, isNewProcess)
 	return nil
 }
@@ -104,6 +99,7 @@ func (r *Registry) checkAdmission(host wire.HostID, g *handshakeInfo) error {
 	defer r.mutex.Unlock()
 	switch peer := r.content.Peers[host]; {
 	case g.Incarnation != r.incarnation && g.Incarnation != 0 && r.incarnation != 0:
+		r.recordForeignHost(host, g.Incarnation)
 		return fmt.Errorf("hosts %d and %d belong to different clusters with the same cluster id "+
 			"(incarnations %x and %x); stop the retired host, or empty its data directory; "+
 			"it may have the only copy of its data, which backup --allow-stale (BackupOptions.AllowStale) saves",

@@ -13,7 +13,7 @@ func TestMovedDirectoryDrawsAHistoryIDWithAnyMinimumVersion(t *testing.T) {
 			Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old.invalid:1", MinProtocolVersion: minProtocolVersion}),
 		}}
 		registry, err := NewRegistry(RegistryConfig{
-			Host: 1, Address: "new.invalid:1", Process: process, IsOwnAddress: func(string) bool { return true },
+			Host: 1, Address: "new.invalid:1", Process: process, RejoinsAtNewAddress: true,
 		}, &stored.State)
 		if err != nil {
 			t.Fatal(err)

@@ -30,9 +30,10 @@ type registryProcess struct {
 type startOptions struct {
 	address, advertised string
 	peers               map[wire.HostID]string
-	// ownAddress is a name that the host itself resolves to its listener. If hasAlias is set, so do the other hosts.
-	ownAddress string
-	hasAlias   bool
+	// alias is another name at which the other hosts reach it.
+	alias string
+	// rejoins is RegistryConfig.RejoinsAtNewAddress.
+	rejoins bool
 }
 
 // formatPeers gives each of hosts the address that consists of prefix and its id.
@@ -67,8 +68,7 @@ func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o st
 	}
 	var err error
 	p.Registry, err = NewRegistry(RegistryConfig{
-		Host: host, Address: o.advertised, Peers: o.peers, Process: n.processCount, OnChange: func() {},
-		IsOwnAddress: func(address string) bool { return address == o.ownAddress }, OnJoinFromNewAddress: func() { p.hasNewIDs = true },
+		Host: host, Address: o.advertised, Peers: o.peers, Process: n.processCount, OnChange: func() {}, RejoinsAtNewAddress: o.rejoins,
 		FetchHandshakeInfos: func(peer wire.HostID, addresses []string, data []byte) (answers [][]byte) {
 			for _, address := range addresses {
 				if target := n.findListener(peer, address); target != nil && target.CheckHandshakeInfo(host, data) == nil {
@@ -79,18 +79,23 @@ func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o st
 		},
 	}, &image)
 	require.NoError(n.T, err)
-	p.hasNewIDs = p.JoinsFromNewAddress()
+	p.hasNewIDs = p.IsRejoining()
 	n.listeners[o.address], n.processes = p, append(n.processes, p)
-	if o.hasAlias {
-		n.listeners[o.ownAddress] = p
+	if o.alias != "" {
+		n.listeners[o.alias] = p
 	}
 	return p
 }
 
 // startHosts starts hosts at the addresses with prefix, as are those of their seeds, and lets them have a leader.
+// It adopts the directories that had other addresses.
 func (n *registryNetwork) startHosts(images map[wire.HostID]wire.HostState, prefix string, hosts ...wire.HostID) (first *registryProcess) {
 	for _, host := range slices.Backward(hosts) {
-		first = n.startHost(host, images[host], startOptions{address: fmt.Sprint(prefix, host), peers: formatPeers(prefix, 1, 2, 3)})
+		image := images[host]
+		if content, _ := decodeRegistry(&image); content.Address != "" && content.Address != fmt.Sprint(prefix, host) {
+			image = adoptImage(image)
+		}
+		first = n.startHost(host, image, startOptions{address: fmt.Sprint(prefix, host), peers: formatPeers(prefix, 1, 2, 3)})
 	}
 	n.electLeader()
 	return first

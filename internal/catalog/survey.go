@@ -29,8 +29,6 @@ type surveyRequest struct {
 	// FormerGroup asks for the voters of a destroyed group, and RestoredLineages which of these groups differ.
 	FormerGroup      *formerGroupRequest     `json:"former_group,omitempty"`
 	RestoredLineages map[wire.GroupID]uint64 `json:"restored_lineages,omitempty"`
-	// Swap asks a member of the catalog whether these groups still need the asker's votes.
-	Swap *swapRequest `json:"swap,omitempty"`
 	// DeltaSince asks for the catalog delta after that epoch.
 	DeltaSince *uint64 `json:"news_since,omitempty"`
 	// IsInvitation lets an empty host join whatever its Peers are. An earlier release reads wire.CatalogMessage.IsConfirmed.
@@ -51,8 +49,6 @@ type surveyAnswer struct {
 	// FormerGroup and RestoreComparison answer surveyRequest.FormerGroup and RestoredLineages.
 	FormerGroup       *formerGroupAnswer       `json:"former_group,omitempty"`
 	RestoreComparison *restoreComparisonAnswer `json:"restore_comparison,omitempty"`
-	// IsSwapUnneeded says that no group of surveyRequest.Swap needs the asker's vote any more.
-	IsSwapUnneeded bool `json:"swap_unneeded,omitempty"`
 	// InitialVoters and EmptyID, the durable id of an empty replica of the catalog, answer IsForInit.
 	InitialVoters []wire.HostID  `json:"initial_voters,omitempty"`
 	EmptyID       wire.ReplicaID `json:"empty_id,omitempty"`
@@ -200,9 +196,6 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	if request.RestoredLineages != nil {
 		m.SurveyAnswer.RestoreComparison = a.answerRestoreComparison(request.RestoredLineages)
-	}
-	if request.Swap != nil && a.server.state != nil {
-		m.SurveyAnswer.IsSwapUnneeded = a.server.state.isSwapUnneeded(from, request.Swap)
 	}
 	if request.Inventory != nil {
 		a.answerInventory(m, request.Inventory)

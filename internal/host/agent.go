@@ -20,13 +20,9 @@ func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 	catalog.RecordMigration(h.recovered)
 	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
-		IsOwnAddress: h.config.isOwnAddress,
-		OnChange:     h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchHandshakeInfos: h.fetchHandshakeInfos,
+		ListenAddress: h.config.getUnresolvedAddress(), RejoinsAtNewAddress: h.config.RejoinAtNewAddress,
+		OnChange: h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchHandshakeInfos: h.fetchHandshakeInfos,
 		OnDuplicateID: func(err error) { h.config.Logger.Error("another process has this host's id", "error", err) },
-		OnJoinFromNewAddress: func() {
-			<-h.duplicateCheck.engineStarted
-			h.Engine.PostEvent(loop.JoinFromNewAddress{})
-		},
 	}, state)
 	if versions := h.GetProtocolVersions(); err == nil && versions.Min > versions.Max {
 		return fmt.Errorf("the cluster has finalized its upgrade to protocol version %d, but this build speaks at most %d",

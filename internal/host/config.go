@@ -24,6 +24,7 @@ type Config struct {
 
 	Peers                     map[wire.HostID]string
 	ListenAddr, AdvertiseAddr string
+	RejoinAtNewAddress        bool
 	Listener                  net.Listener
 	Dial                      func(ctx context.Context, peer wire.HostID, address string) (net.Conn, error)
 	TLS                       *tls.Config

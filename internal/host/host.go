@@ -117,11 +117,6 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	if err = h.loadRegistry(&stored.State); err != nil {
 		return errors.Join(err, config.Listener.Close())
 	}
-	if h.Registry.PrepareMove(stored) {
-		if err = store.StoreHostState(stored); err != nil {
-			return errors.Join(fmt.Errorf("record the move of Config.DataDir %q: %w", config.DataDir, err), config.Listener.Close())
-		}
-	}
 	hasNewHistory := h.Registry.BeginHistory(stored)
 	limits := loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes)
 	limits.StreamRetention, limits.StreamRetentionBytes = config.ChangeStreamRetention, config.ChangeStreamBytes
@@ -131,8 +126,8 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(),
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
-			JoinsFromNewAddress: h.Registry.JoinsFromNewAddress(), HasNewHistory: hasNewHistory,
-			SwapPartner: h.Registry.GetSwapPartner(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
+			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory,
+			AdoptionErr: h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
 			GetRestoredDirectory: func(host wire.HostID) wire.DirectoryID {
 				return storage.DeriveRestoredDirectory(config.ClusterID, host)
 			},

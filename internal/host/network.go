@@ -46,6 +46,14 @@ func (c *Config) getAdvertisedAddress() string {
 	return ""
 }
 
+// getUnresolvedAddress returns ListenAddr if the host announces the IP address and port that it has resolved to, or else "".
+func (c *Config) getUnresolvedAddress() string {
+	if IsDialable(c.AdvertiseAddr) || IsDialable(c.Peers[c.HostID]) || c.getAdvertisedAddress() == "" {
+		return ""
+	}
+	return cmp.Or(c.ListenAddr, c.Peers[c.HostID])
+}
+
 // IsDialable reports whether address names one host and one port.
 func IsDialable(address string) bool {
 	host, port, _ := net.SplitHostPort(address)

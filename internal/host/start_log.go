@@ -19,11 +19,13 @@ func (h *Host) logStart(stored *wire.StoredHost, recoveryTime time.Duration) {
 		slog.String("zone", c.Zone), slog.Uint64("app_version", c.AppVersion),
 		slog.Uint64("protocol_version", h.GetProtocolVersions().Max),
 	}})
-	if h.Registry.IsAddressUnconfirmed() {
+	if err := h.Registry.GetAdoptionError(); err != nil {
+		h.Engine.Log(loop.LogRecord{Level: slog.LevelError, Message: "this host waits for `termraft adopt`", Err: err})
+	} else if h.Registry.IsAddressUnconfirmed() {
 		h.Engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "this host may be a copy: it has kept its address, but " +
 			"none of its Peers is at a stored address; it ignores the stored addresses until a peer reaches it at its own"})
 	} else if h.Registry.IsCopy() {
-		h.Engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "this host may be a copy: its address is another name " +
-			"for its listener, or is new like all its Peers; it ignores the stored addresses until it meets a host that has not moved"})
+		h.Engine.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "this host may be a copy: its address or its cluster id has " +
+			"changed like those of all its Peers; it ignores the stored addresses until it meets a host that has not moved"})
 	}
 }

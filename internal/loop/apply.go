@@ -202,7 +202,7 @@ func (l *Loop) handleFailedAssertion(r *replica, cause error) {
 	}
 	r.applier.assertionErr = newHaltError(cause)
 	message := "replica halted by a failed assertion"
-	if errors.Is(cause, raft.ErrHostDecommissioned) || errors.Is(cause, wire.ErrHostLost) {
+	if errors.Is(cause, raft.ErrHostDecommissioned) || errors.Is(cause, wire.ErrHostLost) || errors.Is(cause, ErrSecondCluster) {
 		message = "replica halted because the cluster has excluded this host"
 	}
 	l.reportHalt(r, message, cause)

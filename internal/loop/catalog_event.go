@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 
@@ -103,13 +104,28 @@ func (event StoreFirstEntry) handle(l *Loop) {
 	l.markDirty(r)
 }
 
-// ExcludeHost halts the running replicas, and each that starts later, because the host is lost or else decommissioned.
-type ExcludeHost struct{ IsLost bool }
+// ErrSecondCluster says that the host has begun or joined a cluster beside the one to which it belongs.
+var ErrSecondCluster = errors.New("another cluster with the same cluster id")
+
+// ExcludeHost halts the running replicas, and each that starts later. The cause is Err, which wraps ErrSecondCluster. If
+// that is nil, the host is lost or else decommissioned.
+type ExcludeHost struct {
+	IsLost bool
+	Err    error
+}
+
+func (event ExcludeHost) haltReplica(r *replica) {
+	if event.Err != nil {
+		r.raft.HaltWithCause(event.Err)
+	} else {
+		r.raft.HaltAsExcluded(event.IsLost)
+	}
+}
 
 func (event ExcludeHost) handle(l *Loop) {
 	l.cluster.exclusion = &event
 	for _, r := range l.running {
-		r.raft.HaltAsExcluded(event.IsLost)
+		event.haltReplica(r)
 		l.markDirty(r)
 	}
 }

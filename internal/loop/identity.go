@@ -43,30 +43,12 @@ func (l *Loop) recoverIdentity(stored *wire.StoredHost, boot wire.BootID) {
 	case wire.LossDamaged:
 		l.replaceIDs(false, 0, "the data directory is damaged; replicas rejoin as new members")
 	}
-	if l.config.JoinsFromNewAddress && stored.Loss != wire.LossCopied {
-		JoinFromNewAddress{}.handle(l)
+	if l.config.IsRejoining && stored.Loss != wire.LossCopied {
+		l.forkDirectory("the data directory has moved, and may be a copy")
 	}
-	if stored.Loss == wire.LossNone { // otherwise the replica ids are new in any case
-		l.peers.AwaitSwap(l.config.SwapPartner)
+	if l.config.AdoptionErr != nil {
+		l.peers.AwaitAdoption()
 	}
-}
-
-// FinishSwap says whether another host has taken the previous address of this one, as Config.SwapPartner suggests.
-type FinishSwap struct{ IsConfirmed bool }
-
-func (event FinishSwap) handle(l *Loop) {
-	if l.peers.GetSwapPartner() != 0 && !event.IsConfirmed {
-		JoinFromNewAddress{}.handle(l)
-	}
-	l.peers.AwaitSwap(0)
-}
-
-// JoinFromNewAddress says that the directory has a new address, and is about to meet hosts that have kept theirs. It may
-// be an image whose original has run since, or will run again, so it must not vote with the original's replica ids.
-type JoinFromNewAddress struct{}
-
-func (JoinFromNewAddress) handle(l *Loop) {
-	l.forkDirectory("the data directory has a new address, and may be a copy")
 }
 
 // forkDirectory gives the directory and its replicas new ids, which an adoption can take back.

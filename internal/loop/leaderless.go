@@ -47,10 +47,6 @@ func (l *Loop) getStatusError(r *replica) error {
 				"start its host on a new restore of the backup, and keep both that and any directory that it has used since; "+
 				"return to that one only if the catalog has no majority and all groups of that host commit without it; "+
 				"empty this host instead only if all its groups commit without it", hosts)
-		} else if partner := l.peers.GetSwapPartner(); partner != 0 {
-			groupErr = fmt.Errorf("this host has the address of host %d, and keeps its votes if that starts at the "+
-				"previous address of this one; otherwise its replicas rejoin as new members, or, if a group has no majority "+
-				"without both hosts, wait for `termraft adopt`", partner)
 		} else if r.raft.IsRetained() && (reason != raft.LeaderlessForeignLeader || r.id == wire.CatalogGroup) {
 			groupErr = errLogRetained
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause
@@ -61,5 +57,5 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery is unconfirmed
 		}
 	}
-	return cmp.Or(l.getEligibilityError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
+	return cmp.Or(l.config.AdoptionErr, l.getEligibilityError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
 }

@@ -41,10 +41,10 @@ type Config struct {
 	GetRestoredDirectory func(wire.HostID) wire.DirectoryID
 	// AdmissionDelay is the time for which peers may hold back their first frames, because the host has a new address.
 	AdmissionDelay time.Duration
-	// JoinsFromNewAddress makes the loop begin with a JoinFromNewAddress.
-	JoinsFromNewAddress bool
-	// SwapPartner, unless zero, makes the host take part in no group until a FinishSwap.
-	SwapPartner wire.HostID
+	// IsRejoining makes the loop begin with new replica ids, which an adoption can take back.
+	IsRejoining bool
+	// AdoptionErr, unless nil, says why the host takes part in no group.
+	AdoptionErr error
 	// HasNewHistory says that the stored host state has a history id which is not on disk yet.
 	HasNewHistory bool
 	// ReplacedLineages maps a group that has not resumed its database since a recovery to the lineage that it had before.

@@ -93,7 +93,7 @@ func (event StartGroup) handle(l *Loop) {
 	r.calls.Start(&l.calls, &r.raft, group)
 	r.raft.Start()
 	if exclusion := l.cluster.exclusion; exclusion != nil {
-		r.raft.HaltAsExcluded(exclusion.IsLost)
+		exclusion.haltReplica(r)
 	}
 	l.assignSlot(r)
 	l.updateWeight(r)

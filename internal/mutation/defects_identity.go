@@ -8,7 +8,7 @@ var identityDefects = []defect{
 
 	{"clone at a new address is admitted", "catalog/registry_process.go", `if conflictingProcess.Address != "" && `, `if false && `},
 	{"clone at the same address is admitted", "catalog/registry_process.go", "if isKnown { //", "if false { //"},
-	{"copy is not detected", "catalog/registry_copy.go", "if hasLeftPeers || ", "if false || "},
+	{"copy is not detected", "catalog/registry_copy.go", "if hasLeftPeers {", "if false {"},
 	{"copy keeps announced addresses", "catalog/registry_copy.go", `peer.Announced = ""`, ""},
 	{"copy uses the catalog's addresses", "catalog/registry_copy.go", `peer.Registered = ""`, ""},
 	{"empty host confirms a copy", "catalog/registry_handshake.go", "!g.IsCopy && !g.IsNew", "!g.IsCopy"},
@@ -25,7 +25,7 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|EmptyHost|Cop(y|ies)Of|CopyThat|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|EmptyHost|Cop(y|ies)Of|CopyThat|CopyWith|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, hosts with different Peers, and change streams.
 var wholeHostDefects = []defect{
@@ -46,9 +46,13 @@ var wholeHostDefects = []defect{
 	{"copy ignores a clone among its Peers", "catalog/registry_clone.go", "if g.IsClone && g.Address", "if false && g.Address"},
 	{"another cluster's host keeps a moved one out", "catalog/registry_reachability.go", " && r.checkAdmission(host, &answer) == nil", ""},
 	{"repeated restore is another directory", "storage/restore.go", "deriveFirstBoot(r.options.ClusterID, r.options.HostID)}", "{ID: wire.BootID(r.options.Random.Uint64())}}"},
-	{"moved directory starts with its ids", "loop/identity.go", "if l.config.JoinsFromNewAddress && ", "if false && "},
-	{"moved directory meets an original with its ids", "catalog/registry_handshake.go", "r.joinUnmovedHost(&g)", ""},
-	{"moved directory ignores its peers' branch", "catalog/registry_move.go", "g.hasBranch() && r", "false && r"},
+	{"moved directory starts with its ids", "loop/identity.go", "if l.config.IsRejoining && ", "if false && "},
+	{"moved directory joins without a command", "catalog/registry_adoption.go", "case hasMoved:", "case false:"},
+	{"moved sole voter serves without a command", "loop/identity.go", "l.peers.AwaitAdoption()", ""},
+	{"moved directory dials without a command", "catalog/registry_addresses.go", "if r.adoptionErr != nil {", "if false {"},
+	{"moved directory answers without a command", "catalog/registry_handshake.go", "if r.adoptionErr != nil {", "if false {"},
+	{"drill keeps the cluster id", "wal/cluster_id.go", "r.metadata.clusterID = clusterID", ""},
+	{"second cluster serves beside a larger one", "catalog/agent.go", "a.haltBesideLargerCluster()", ""},
 	{"copy of a moved cluster joins it", "catalog/registry_branch.go", "if !c.IsCopy || c.IsNew", "if true || c.IsNew"},
 	{"copy's watermarks outdate its original", "peer/rollback.go", "own.directory = wire.DirectoryID(t.environment.DrawID()) | 1", ""},
 	{"adoption keeps the copy's directory id", "storage/adopt.go", "stored.State.Directory = stored.State.AdoptedDirectory", ""},
@@ -63,9 +67,4 @@ var wholeHostDefects = []defect{
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},
 	{"copy passes on the catalog's addresses", "catalog/tree.go", " && !a.registry.MayLeadToOriginal(host, address)", ""},
 	{"copy keeps a stored override", "catalog/registry_copy.go", "if peer.IsOverrideCopied {", "if false {"},
-}
-
-// renameDefects needs two names for one listener, which only a real network has.
-var renameDefects = []defect{
-	{"copy with its original's name is unmarked", "catalog/registry_copy.go", "hasLeftPeers || mayBeImage && isRenamed", "hasLeftPeers && !isRenamed"},
 }

@@ -44,7 +44,7 @@ type identity struct {
 	getRestoredDirectory func(wire.HostID) wire.DirectoryID
 	dirtyPeers           []*Peer
 	isPeerWriteDue       bool
-	swapPartner          wire.HostID
+	isAwaitingAdoption   bool
 }
 
 // NewTable returns the table of a host that has recovered stored, and begins the check for a rollback. environment must
@@ -119,6 +119,9 @@ func (t *Table) ForkDirectory(isAdoptionPending bool) {
 	own.isDirty = true
 }
 
+// AwaitAdoption makes the verification last for this whole run, because the directory may be a copy.
+func (t *Table) AwaitAdoption() { t.identity.isAwaitingAdoption = true }
+
 // ExtendVerification gives the peers delay longer to answer.
 func (t *Table) ExtendVerification(delay time.Duration) {
 	t.identity.verifyDeadline += delay
@@ -192,7 +195,7 @@ func (t *Table) markVerified(p *Peer) {
 // IsVerifying reports whether the host still waits for the peers that may know of a rollback.
 func (t *Table) IsVerifying() bool {
 	return len(t.identity.unverified) > 0 || t.identity.isAwaitingContact || t.identity.state.IsRestoreUnchecked ||
-		t.identity.swapPartner != 0
+		t.identity.isAwaitingAdoption
 }
 
 // Tick asks the unverified peers again or gives up on them, and makes the peers' changed states due for a write.
@@ -218,7 +221,7 @@ func (t *Table) Tick() {
 // checked it, and until the consequences are durable.
 func (t *Table) getWatermark(p *Peer) wire.Watermark {
 	own := &t.identity
-	if !p.isChecked || own.isDirty || own.isWriting || !t.SharesIncarnation(p) || own.swapPartner != 0 {
+	if !p.isChecked || own.isDirty || own.isWriting || !t.SharesIncarnation(p) {
 		return wire.Watermark{}
 	}
 	return wire.Watermark{Generation: own.state.Generation, Boot: t.boot, Sequence: own.durable}

@@ -15,3 +15,6 @@ func (r *Replica) HaltAsExcluded(isLost bool) {
 		r.halt(ErrHostDecommissioned)
 	}
 }
+
+// HaltWithCause halts the replica for a cause that concerns its whole host.
+func (r *Replica) HaltWithCause(cause error) { r.halt(cause) }

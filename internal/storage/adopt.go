@@ -49,6 +49,19 @@ func Adopt(options wal.Options, adoptState func(*wire.HostState) bool) error {
 	return errors.Join(err, log.Close())
 }
 
+// ReplaceClusterID moves a directory to the cluster with clusterID. recordChange stores the previous id in the host state.
+func ReplaceClusterID(options wal.Options, clusterID string, recordChange func(state *wire.HostState, formerID, newID string) error) error {
+	description, err := wal.Inspect(options.FS, options.Directory)
+	if err != nil {
+		return err
+	}
+	err = UpdateHostStateOfCopy(options, func(state *wire.HostState) error { return recordChange(state, description.ClusterID, clusterID) })
+	if err != nil {
+		return err
+	}
+	return wal.ReplaceClusterID(options.FS, options.Directory, clusterID)
+}
+
 // GetLatestMembership returns the last membership in a stored group's log. It is empty if the log is.
 func GetLatestMembership(group *wire.StoredGroup) *wire.Membership {
 	if count := len(group.Memberships); count > 0 {

@@ -29,14 +29,21 @@ func FinalizeUpgrade(options wal.Options) error {
 	return errors.Join(log.Write(&batch), log.Close())
 }
 
-// StoreHostState makes stored.State durable before the loop has started. It acknowledges no loss.
-func (s *Storage) StoreHostState(stored *wire.StoredHost) error {
-	if stored.Loss != wire.LossNone {
+// UpdateHostStateOfCopy is UpdateHostState for a directory that may be a file copy, which the next start still detects.
+func UpdateHostStateOfCopy(options wal.Options, change func(*wire.HostState) error) error {
+	log, stored, err := wal.Open(options)
+	if err != nil {
+		return err
+	}
+	if stored.Loss != wire.LossCopied || stored.State.IsFormat1 {
+		err = writeHostState(log, &stored, func(stored *wire.StoredHost) error { return change(&stored.State) })
+	} else if err = change(&stored.State); err == nil {
 		var batch wal.Batch
 		batch.PutHostStateKeepingLoss(stored.State)
-		return s.Log.Write(&batch)
+		batch.SetSequence(stored.Sequence)
+		err = log.Write(&batch)
 	}
-	return writeHostState(s.Log, stored, func(*wire.StoredHost) error { return nil })
+	return errors.Join(err, log.Close())
 }
 
 func writeHostState(log *wal.Log, stored *wire.StoredHost, change func(*wire.StoredHost) error) error {

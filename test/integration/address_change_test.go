@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runGrownDeployment runs test on five hosts whose Peers lists the first three. Each of groups has committed "first".
@@ -33,7 +32,7 @@ func TestMovedHostsFindEachOtherThroughSeedsThatStartLast(t *testing.T) {
 		c.restartHosts(6, 7, 8)
 		c.waitForVoters(6, 7, 8)
 		c.commitCommand(6, 1, "first")
-		c.stopAllHosts()
+		c.adoptHosts(listHosts(1, 8)...)
 		for _, host := range listHosts(1, 8) {
 			c.addresses[host] = fmt.Sprintf("moved%d.invalid:1", host)
 		}
@@ -45,10 +44,10 @@ func TestMovedHostsFindEachOtherThroughSeedsThatStartLast(t *testing.T) {
 	})
 }
 
-func TestHostsThatSwapAddressesKeepTheirVotesWithOnlySeedsInPeers(t *testing.T) {
+func TestAdoptedHostsThatSwapAddressesKeepTheirVotesWithOnlySeedsInPeers(t *testing.T) {
 	runVariants(t, map[string]time.Duration{"at once": 0, "one starts later": 10 * electionTimeout}, func(t *testing.T, delay time.Duration) {
 		runGrownDeployment(t, placement{1: {1, 4, 5}, 2: {4}}, func(c *directoryCluster) {
-			c.stopHosts(4, 5)
+			c.adoptHosts(4, 5)
 			c.addresses[4], c.addresses[5] = c.getAddress(5), c.getAddress(4)
 			c.startHosts(4)
 			time.Sleep(delay)
@@ -65,15 +64,15 @@ func TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry(t *testing.T
 	runGrownDeployment(t, placement{1: {1, 2, 4}, 2: {4}}, func(c *directoryCluster) {
 		c.stopHosts(2, 3, 5)
 		time.Sleep(recoveryBound)
-		copied := c.copyHosts(4)
-		copied.addresses[4] = c.getAddress(5)
+		copied := c.takeImages()
+		copied.addresses = map[hostID]string{4: c.getAddress(5)}
 		c.commitCommand(1, 1, "second")
 		c.stopHosts(1, 4)
 		c.startHosts(2)
 		copied.startHosts(4)
-		time.Sleep(3 * electionTimeout)
-		expectMessage(c.T, copied.getGroup(4, 2).Status().Err, "this host has the address of host 5")
-		copied.restartHosts(4)
+		copied.expectWaitForAdoption(4)
+		copied.rejoinHosts(4)
+		copied.startHosts(4)
 		expectNoAnswers := func() {
 			for range 4 {
 				copied.expectNoAnswers(1, 4)
@@ -81,7 +80,8 @@ func TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry(t *testing.T
 			}
 		}
 		expectNoAnswers()
-		c.addresses[5] = "moved5.invalid:1" // this shows the copy that host 5 has not swapped with it
+		c.addresses[5] = "moved5.invalid:1"
+		c.rejoinHosts(5)
 		c.startHosts(5)
 		c.checkError(copied.hosts[4].SetPeerAddress(5, c.getAddress(5)))
 		expectNoAnswers()
@@ -97,7 +97,8 @@ func TestOutdatedCopyAtTheAddressOfAnotherHostLosesNoCommittedEntry(t *testing.T
 
 func TestCopyThatAnnouncesItsOriginalsAddressNeverWritesToIt(t *testing.T) {
 	runGrownDeployment(t, placement{1: {1, 3, 4}}, func(c *directoryCluster) {
-		copied := c.copyCluster()
+		copied := c.takeImages()
+		copied.adoptHosts(3)
 		c.stopHosts(3)
 		copied.configure = func(config *termraft.Config) { config.AdvertiseAddr = c.getAddress(4) }
 		copied.startHosts(4)
@@ -106,7 +107,8 @@ func TestCopyThatAnnouncesItsOriginalsAddressNeverWritesToIt(t *testing.T) {
 		copied.expectNoAnswers(1, 3, 4)
 		expectMessage(c.T, copied.hosts[4].GetCatalogStatus().Err, "give it its own --advertise-address")
 
-		copied.restartHosts(4)
+		copied.adoptHosts(4)
+		copied.startHosts(4)
 		copied.waitForVoters(3, 4)
 		copied.commitCommand(3, 1, "drill")
 		c.expectCommandsOn([]hostID{1, 4}, 1, "first")
@@ -118,7 +120,7 @@ func TestCopyThatAnnouncesItsOriginalsAddressNeverWritesToIt(t *testing.T) {
 func TestOutdatedCopyFromBeforeAMoveOfAllHostsLosesNoCommittedEntry(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(original *directoryCluster) {
 		original.stopAllHosts()
-		c, copied := original.copyCluster(), original.copyCluster()
+		c, copied := original.copyCluster(), original.takeImages()
 		c.startHosts(1, 2)
 		c.waitForVoters(1, 2)
 		c.stopHosts(2)
@@ -129,8 +131,10 @@ func TestOutdatedCopyFromBeforeAMoveOfAllHostsLosesNoCommittedEntry(t *testing.T
 		c.startHosts(2)
 		copied.addresses[3] = "third.invalid:1"
 		copied.startHosts(3)
+		copied.expectWaitForAdoption(3)
+		copied.rejoinHosts(3)
+		copied.startHosts(3)
 		copied.expectNoAnswers(1, 3)
-		expectMessage(c.T, copied.hosts[3].GetCatalogStatus().Err, "so it may be a copy")
 		copied.stopHosts(3)
 		c.startHosts(1, 3)
 		c.waitForVoters(c.hostIDs...)
@@ -141,7 +145,8 @@ func TestOutdatedCopyFromBeforeAMoveOfAllHostsLosesNoCommittedEntry(t *testing.T
 func TestMovedHostThatItsPeersExpectElsewhereServesOnceItIsAdopted(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {3}}, func(original *directoryCluster) {
 		original.stopAllHosts()
-		c := original.copyCluster()
+		c := original.takeImages()
+		c.adoptHosts(1, 2)
 		c.startHosts(1, 2)
 		c.waitForVoters(1, 2)
 		c.addresses[3] = "third.invalid:1"
@@ -152,33 +157,6 @@ func TestMovedHostThatItsPeersExpectElsewhereServesOnceItIsAdopted(t *testing.T)
 		c.waitForVoters(c.hostIDs...)
 		c.expectCommandsEverywhere("first")
 		c.expectNoIdentityResets()
-	})
-}
-
-// The peers receive the same bytes as from a host that has moved. See journal/bug-copy-with-an-original-in-peers.md.
-func TestCopyWithAnOriginalInItsPeersDoesNotWriteToIt(t *testing.T) {
-	knownissue.ExpectFailure(t, `has the commands ["first" "drill"]`, func(t *testing.T) {
-		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			c.stopHosts(3)
-			copied := c.copyHosts(3)
-			copied.startHosts(3)
-			time.Sleep(recoveryBound)
-			_, _ = copied.getGroup(3, 1).Propose(c.Context(), []byte("drill")) // the correct outcome is a refusal
-			c.expectCommands(1, 1, "first")
-		})
-	})
-}
-
-// The hosts cannot tell the moved volumes from outdated images. See journal/bug-moved-majority-waits-for-adopt.md.
-func TestMovedMajorityServesWithoutAnAdoption(t *testing.T) {
-	knownissue.ExpectFailure(t, "read group 1 on host 3", func(t *testing.T) {
-		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			c.stopHosts(1, 2)
-			c.addresses[1], c.addresses[2] = "moved1.invalid:1", "moved2.invalid:1"
-			c.startHosts(1, 2)
-			time.Sleep(recoveryBound)
-			c.expectCommands(3, 1, "first")
-		})
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 func TestOutdatedCopyFromBeforeAnAdoptionIsDetected(t *testing.T) {
 	runVariants(t, map[string]int{"one move": 1, "two moves": 2}, func(t *testing.T, moveCount int) {
 		runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {3}}, func(c *directoryCluster) {
-			c.stopHosts(3)
+			c.rejoinHosts(3)
 			c.addresses[3] = "moved1.invalid:1"
 			c.startHosts(3)
 			time.Sleep(recoveryBound)
@@ -18,6 +18,7 @@ func TestOutdatedCopyFromBeforeAnAdoptionIsDetected(t *testing.T) {
 			image := c.cloneDisk(3)
 			if c.addresses[3] = fmt.Sprintf("moved%d.invalid:1", moveCount); moveCount > 1 {
 				c.partitionHosts([]hostID{3}, listHosts(1, 2)) // so that the adoption brings the first new id back
+				c.rejoinHosts(3)
 				c.startHosts(3)
 				time.Sleep(recoveryBound)
 			}

@@ -33,7 +33,7 @@ func TestRestartedMajorityServesWhileItsChangedSeedIsDown(t *testing.T) {
 // The original of host 4 is down, so no peer would refuse the copy as a second process.
 func TestCopyThatProbesTheOriginalsPeersDoesNotJoinThem(t *testing.T) {
 	runGrownDeployment(t, placement{1: {1, 3, 4}}, func(c *directoryCluster) {
-		copied := c.copyCluster()
+		copied := c.takeImages()
 		c.stopHosts(4)
 		copied.configure = func(config *termraft.Config) { config.AdvertiseAddr = c.getAddress(4) }
 		copied.startHosts(4)

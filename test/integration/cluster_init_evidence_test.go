@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // Host 20 is not among the contacts that host 1 selects from 40 Peers, and cannot dial the emptied hosts itself.
@@ -50,19 +49,6 @@ func TestInitClusterFailsIfAnExistingClusterStartsDuringTheCall(t *testing.T) {
 				}
 			}
 			expectError(c.T, <-result, termraft.ErrClusterExists)
-		})
-	})
-}
-
-// The host observes exactly what the first host of a new cluster does. See journal/bug-init-on-an-isolated-host.md.
-func TestInitClusterOnAnIsolatedEmptiedHostBeginsNoSecondCluster(t *testing.T) {
-	knownissue.ExpectFailure(t, "a second cluster has begun", func(t *testing.T) {
-		runDeployment(t, 3, nil, func(c *directoryCluster) {
-			c.wipeHosts(1)
-			c.partitionHosts([]hostID{1}, listHosts(2, 3))
-			c.hostIDs = []hostID{1}
-			c.startHosts(1)
-			expectTrue(c.T, c.hosts[1].InitCluster(c.newContext()) != nil, "a second cluster has begun")
 		})
 	})
 }

@@ -43,7 +43,8 @@ func TestDescribeClusterShowsTheCurrentConfigurationOfEachHost(t *testing.T) {
 				config.Zone = expected.Zone
 				config.Metadata = expected.Metadata
 			}
-			c.restartHosts(6)
+			c.rejoinHosts(6)
+			c.startHosts(6)
 			c.waitForVoters(6)
 			expected.ID = 6
 			expected.State = termraft.HostActive

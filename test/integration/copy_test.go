@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,8 +14,15 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// copyCluster takes an image of every volume, for stopped hosts at new addresses in the same network.
+// copyCluster is takeImages, and adopts each image.
 func (c *directoryCluster) copyCluster() *directoryCluster {
+	copied := c.takeImages()
+	copied.adoptHosts(slices.Sorted(maps.Keys(copied.disks))...)
+	return copied
+}
+
+// takeImages takes an image of every volume, for stopped hosts at new addresses in the same network.
+func (c *directoryCluster) takeImages() *directoryCluster {
 	copied := newDirectoryCluster(c.T, c.clusterID, len(c.hostIDs), 0)
 	copied.directory, copied.network, copied.placement, copied.usesMemory = c.directory, c.network, maps.Clone(c.placement), true
 	for host := range c.disks {
@@ -92,8 +100,7 @@ func TestCopyOfAClusterNeverDialsTheOriginal(t *testing.T) {
 func TestCopyThatIsGivenAnAddressOfTheOriginalNeverJoinsIt(t *testing.T) {
 	runVariants(t, map[string][]hostID{"all originals run": nil, "one is down at first": {1}}, func(t *testing.T, down []hostID) {
 		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			copied := c.copyCluster()
-			delete(copied.addresses, 3)
+			copied := c.copyHosts(1, 2)
 			c.stopHosts(down...)
 			copied.startHosts(1, 2)
 			time.Sleep(recoveryBound)
@@ -123,7 +130,10 @@ func TestCloneOfARunningHostIsRefused(t *testing.T) {
 			c.waitForMembers(1, 1, 2, 3, 4)
 			time.Sleep(electionTimeout)
 
-			clone := c.copyCluster()
+			clone := c.takeImages()
+			if announced == "" {
+				clone.rejoinHosts(4)
+			}
 			clone.hostIDs, clone.addresses[1] = []hostID{1}, ""
 			clone.configure = func(config *termraft.Config) { config.AdvertiseAddr = announced }
 			c.commitCommand(4, 1, "second")
@@ -189,7 +199,7 @@ func TestHostsThatAllChangeTheirAddressesKeepWorking(t *testing.T) {
 	runVariants(t, map[string][]hostID{"Peers lists all": listHosts(1, 4), "Peers lists a seed": {1}},
 		func(t *testing.T, peers []hostID) {
 			runDeployment(t, 4, placement{1: {2, 3, 4}, 2: {1, 2, 3}}, func(c *directoryCluster) {
-				c.stopAllHosts()
+				c.adoptHosts(c.hostIDs...)
 				for _, host := range c.hostIDs {
 					c.addresses[host] = fmt.Sprintf("host%d.invalid:1", host%4+1)
 				}

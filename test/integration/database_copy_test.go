@@ -248,6 +248,7 @@ func TestMovedClusterResumesItsDatabases(t *testing.T) {
 
 func TestMovedHostAndItsPeersResumeEachOthersDatabases(t *testing.T) {
 	runDatabaseDeployment(t, func(c *databaseDeployment) {
+		c.rejoinHosts(3)
 		c.addresses[3] = "moved3.invalid:1"
 		c.restartWithDatabase(3, c.databases[3], 0)
 		c.commitToDatabases("second")
@@ -270,6 +271,7 @@ func (o addressObserver) Addr() net.Addr {
 func TestMovedHostThatCrashesBeforeItsFirstWriteResumesItsDatabase(t *testing.T) {
 	runDatabaseDeployment(t, func(c *databaseDeployment) {
 		c.stopHosts(3)
+		c.rejoinHosts(3)
 		image := c.cloneDisk(3)
 		var isOpen atomic.Bool
 		resumed := make(chan struct{})

@@ -59,11 +59,10 @@ func (c *databaseDeployment) recoverWithoutOrigin() {
 	c.checkError(err)
 	replacer := c.newOriginReplacer(c.databases[1])
 	c.databases[1].label = replacer.Replace(c.databases[1].label)
-	store, stored, err := storage.Open(options, storage.DefaultInlineBytes)
-	c.checkError(err)
-	stored.State.Registry = []byte(replacer.Replace(string(stored.State.Registry)))
-	c.checkError(store.StoreHostState(&stored))
-	c.checkError(store.Log.Close())
+	c.checkError(storage.UpdateHostState(options, func(stored *wire.StoredHost) error {
+		stored.State.Registry = []byte(replacer.Replace(string(stored.State.Registry)))
+		return nil
+	}))
 	c.hostIDs = []hostID{1}
 }
 

@@ -26,7 +26,7 @@ func TestSecondProcessIsRefusedByASeedThatLacksTheAddressOfItsID(t *testing.T) {
 			c.usesCallback = true
 			c.growCluster(6, last)
 			if hasMoved {
-				c.stopAllHosts()
+				c.adoptHosts(listHosts(1, last)...)
 				for _, host := range listHosts(1, last) {
 					c.addresses[host] = fmt.Sprintf("moved%d.invalid:1", host)
 				}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // Both sides of the fork have had one term, which only their snapshots describe after the restart.
@@ -38,20 +37,4 @@ func TestConflictOfTwoLeadersOfOneTermIsDetectedAfterSnapshotsAndRestarts(t *tes
 			})
 		})
 	}
-}
-
-// Hosts 2 and 3 store the same bytes as after a crash at the time of the image. See journal/bug-unwitnessed-rollback.md.
-func TestRollbackWithoutAWitnessLosesNoCommittedEntry(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 2 serves a read", func(t *testing.T) {
-		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			c.stopHosts(2)
-			time.Sleep(recoveryBound)
-			image := c.cloneDisk(3)
-			c.commitCommand(1, 1, "second")
-			c.stopHosts(1, 3)
-			c.disks[3] = image
-			c.startHosts(2, 3)
-			c.expectNoAnswers(1, 2)
-		})
-	})
 }

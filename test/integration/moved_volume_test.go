@@ -11,9 +11,10 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// copyHosts takes images of the volumes of hosts. They get new addresses, and their Peers name the other originals.
+// copyHosts takes images of the volumes of hosts. They rejoin from new addresses, and their Peers name the other originals.
 func (c *directoryCluster) copyHosts(hosts ...hostID) *directoryCluster {
-	copied := c.copyCluster()
+	copied := c.takeImages()
+	copied.rejoinHosts(hosts...)
 	clear(copied.addresses)
 	for _, host := range hosts {
 		copied.addresses[host] = fmt.Sprintf("copy%d.invalid:1", host)
@@ -101,12 +102,13 @@ func TestCopyThatHasCommittedAloneNeverJoinsTheOriginal(t *testing.T) {
 }
 
 func TestMajorityThatMovesToNewAddressesServesOnceItIsAdopted(t *testing.T) {
-	runVariants(t, map[string]bool{"before its first start": false, "after it": true}, func(t *testing.T, startsFirst bool) {
+	runVariants(t, map[string]bool{"before its first start": false, "after a rejoin": true}, func(t *testing.T, startsFirst bool) {
 		runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {1}}, func(c *directoryCluster) {
 			c.stopHosts(1, 2)
 			original := c.cloneDisk(1)
 			c.addresses[1], c.addresses[2] = "moved1.invalid:1", "moved2.invalid:1"
 			if startsFirst {
+				c.rejoinHosts(1, 2)
 				c.startHosts(1, 2)
 				c.expectNoAnswers(1, 1, 2, 3)
 			}
@@ -134,7 +136,7 @@ func TestMajorityThatMovesUnderALeaderCanStillBeAdopted(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.checkError(c.getGroup(1, 1).TransferLeadership(c.Context(), 3))
 		c.commitCommand(3, 1, "second")
-		c.stopHosts(1, 2)
+		c.rejoinHosts(1, 2)
 		c.addresses[1], c.addresses[2] = "moved1.invalid:1", "moved2.invalid:1"
 		c.startHosts(1, 2)
 		time.Sleep(recoveryBound)
@@ -146,10 +148,13 @@ func TestMajorityThatMovesUnderALeaderCanStillBeAdopted(t *testing.T) {
 	})
 }
 
-func TestMajorityThatSwapsItsAddressesKeepsItsVotes(t *testing.T) {
+func TestMajorityThatSwapsItsAddressesKeepsItsVotesOnceItIsAdopted(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.stopHosts(1, 2)
 		c.addresses[1], c.addresses[2] = c.getAddress(2), c.getAddress(1)
+		c.startHosts(1, 2)
+		c.expectWaitForAdoption(1, 2)
+		c.adoptHosts(1, 2)
 		c.startHosts(1, 2)
 		c.waitForVoters(c.hostIDs...)
 		c.expectCommandsEverywhere("first")
@@ -165,6 +170,7 @@ func TestCopyOfAHostOfAMovedClusterTakesNewReplicaIDs(t *testing.T) {
 		c.startHosts(c.hostIDs...)
 		c.waitForVoters(c.hostIDs...)
 		c.stopHosts(1, 2)
+		c.rejoinHosts(2)
 		c.addresses[2], c.hostIDs = "moved2.invalid:1", listHosts(2, 3)
 		c.configure = func(config *termraft.Config) { addAlias(config, 3) }
 		c.startHosts(2)
@@ -245,7 +251,7 @@ func addAlias(config *termraft.Config, peer hostID) {
 // moveCluster restarts all hosts at once, at addresses that begin with prefix.
 func (c *directoryCluster) moveCluster(prefix string) {
 	c.Helper()
-	c.stopAllHosts()
+	c.adoptHosts(c.hostIDs...)
 	for _, host := range c.hostIDs {
 		c.addresses[host] = fmt.Sprintf("%s%d.invalid:1", prefix, host)
 	}
@@ -266,7 +272,8 @@ func TestMovedClusterReturnsToItsAddressesOneHostAtATime(t *testing.T) {
 				if address, isSet := formerAddresses[host]; isSet {
 					c.addresses[host] = address
 				}
-				c.restartHosts(host)
+				c.rejoinHosts(host)
+				c.startHosts(host)
 				c.waitForVoters(c.hostIDs...)
 			}
 			c.expectCommandsEverywhere("first")
@@ -275,27 +282,22 @@ func TestMovedClusterReturnsToItsAddressesOneHostAtATime(t *testing.T) {
 }
 
 func TestCopyOfAMovedClusterThatHasCommittedAloneNeverJoinsIt(t *testing.T) {
-	runVariants(t, map[string]bool{"images": false, "adopted copies": true}, func(t *testing.T, isAdopted bool) {
-		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			c.moveCluster("moved")
-			c.stopHosts(1)
-			copied := c.copyCluster()
-			if isAdopted {
-				copied.adoptHosts(c.hostIDs...)
-			}
-			copied.startHosts(c.hostIDs...)
-			copied.waitForVoters(c.hostIDs...)
-			copied.commitCommand(1, 1, "drill")
-			copied.stopAllHosts()
-			copied.addresses[2], copied.addresses[3] = c.addresses[2], c.addresses[3]
-			copied.startHosts(1)
-			copied.expectNoAnswers(1, 1)
-			c.commitCommand(2, 1, "second")
-			c.startHosts(1)
-			c.waitForVoters(c.hostIDs...)
-			c.expectCommandsEverywhere("first", "second")
-			c.expectNoIdentityResets()
-		})
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.moveCluster("moved")
+		c.stopHosts(1)
+		copied := c.copyCluster()
+		copied.startHosts(c.hostIDs...)
+		copied.waitForVoters(c.hostIDs...)
+		copied.commitCommand(1, 1, "drill")
+		copied.stopAllHosts()
+		copied.addresses[2], copied.addresses[3] = c.addresses[2], c.addresses[3]
+		copied.startHosts(1)
+		copied.expectNoAnswers(1, 1)
+		c.commitCommand(2, 1, "second")
+		c.startHosts(1)
+		c.waitForVoters(c.hostIDs...)
+		c.expectCommandsEverywhere("first", "second")
+		c.expectNoIdentityResets()
 	})
 }
 
@@ -307,6 +309,7 @@ func TestHostThatWasLeftBehindIsAdmittedOnceTheMovedHostsAreAdopted(t *testing.T
 				c.moveCluster("moved")
 			}
 			c.stopAllHosts()
+			c.adoptHosts(1, 2)
 			c.addresses[1], c.addresses[2], c.hostIDs = "later1.invalid:1", "later2.invalid:1", listHosts(1, 2)
 			c.startHosts(1, 2)
 			c.waitForVoters(1, 2)

@@ -190,6 +190,7 @@ func TestRecoveryWaitsForTheAddressOfALostHost(t *testing.T) {
 		time.Sleep(3 * electionTimeout)
 		c.commitCommand(2, 1, "second")
 		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		c.adoptHosts(1)
 		c.addresses[1], c.hostIDs = "moved.invalid:1", []hostID{1}
 		c.startHosts(1)
 		c.expectNoAnswers(1, 1)

@@ -51,7 +51,8 @@ func (c *Cluster) GetDataDir(id termraft.HostID) string {
 func (c *Cluster) OpenHost(id termraft.HostID) *termraft.Host {
 	c.t.Helper()
 	config := termraft.Config{
-		ClusterID: "test", HostID: id, DataDir: c.GetDataDir(id), Listener: ListenOnLoopback(c.t),
+		RejoinAtNewAddress: true, // each start listens on a new port
+		ClusterID:          "test", HostID: id, DataDir: c.GetDataDir(id), Listener: ListenOnLoopback(c.t),
 		Peers: map[termraft.HostID]string{}, Dial: c.dialPeer, Logger: slog.New(slog.DiscardHandler),
 	}
 	address := config.Listener.Addr().String()
