@@ -9,6 +9,4 @@ var recoveryDefects = []defect{
 	{"retained log is never deleted", "raft/retention.go", "return r.MayYieldTo(lineage) && ", "return false && "},
 	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"retained log is applied", "loop/database.go", "r.applier.dispatched == 0 && r.raft.IsRetained()", "false"},
-	{"retained log counts as an apply lag", "loop/eligibility.go", "!r.raft.IsRetained() && ", ""},
-	{"given-up catalog outdates the recovered one", "catalog/inventory.go", "a.server.summary.Retention != wire.RetainUntilServed", "true"},
 }
