@@ -28,7 +28,9 @@ func (r *RetiredDirectories) appendPadding(buffer []byte) []byte {
 
 func decodeRetiredDirectories(d *Decoder) (r RetiredDirectories) {
 	for i := 0; d.Len() > 0 && i < len(r); i++ {
-		r[i] = decodeDirectoryID(d)
+		if id := decodeDirectoryID(d); i == 0 || r[i-1] != 0 { // the first zero ends the list
+			r[i] = id
+		}
 	}
 	return r
 }
