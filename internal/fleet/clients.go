@@ -15,8 +15,9 @@ import (
 // The sizing of the client processes: one for each clientRate operations a second, as far as the cores allow.
 const clientRate, minClientCores, maxClientCores = 30_000, 2, 4
 
-// workersPerProcess keeps the connections of workers with their own clients within a common limit of descriptors.
-const workersPerProcess = 4000
+// Separate clients reconnect in bursts, so they get a process for every core, down to minClientsPerProcess each.
+// maxClientsPerProcess keeps their connections within a common limit of descriptors.
+const minClientsPerProcess, maxClientsPerProcess = 1000, 4000
 
 // createClientSupervisors plans the client processes of class. No two classes share a process, so that the backlog of one
 // delays the others only on the hosts.
@@ -26,16 +27,12 @@ func (m *machine) createClientSupervisors(base node.Config, class int) {
 	share := float64(len(groups)) / float64(load.Groups)
 	coreCount := runtime.NumCPU() - m.CoresPerHost*len(m.hosts)
 	processCount := max(1, min(int(math.Ceil(load.GetPeakRate()*share/clientRate)), coreCount/minClientCores))
-	clientCount := m.Scenario.CountSeparateClients(class)
-	processCount = min(max(processCount, int(math.Ceil(float64(clientCount)*share/workersPerProcess))), len(groups))
+	clientCount := float64(m.Scenario.CountSeparateClients(class)) * share
+	processCount = max(processCount, min(int(clientCount/minClientsPerProcess), coreCount))
+	processCount = min(max(processCount, int(math.Ceil(clientCount/maxClientsPerProcess))), len(groups))
 	for _, assigned := range divideGroups(groups, load.WeighGroupsAtPeak(), processCount) {
 		l := launch{name: fmt.Sprintf("client-%d", len(m.supervisors)-len(m.hosts)), config: base, cores: m.corePools[len(m.hosts)]}
 		l.maxProcs = min(max(coreCount/processCount, 1), maxClientCores)
-		if clientCount > 0 {
-			// Separate clients share no system call, and reconnect in bursts. An equal share of the cores, rounded down,
-			// would leave cores idle while the process with the hottest group falls behind.
-			l.maxProcs = min(max(coreCount, 1), maxClientCores)
-		}
 		for _, group := range assigned {
 			l.config.Assignments = append(l.config.Assignments, workload.Assignment{Group: group, PartCount: 1})
 		}

@@ -33,6 +33,10 @@ var faultCases = []faultCase{{
 	fields: `"load": "workers", "connect_gradually": true,
 		"faults": [{"at_s": 1, "kind": "kill", "hosts": [0], "duration_s": 0.5}]`,
 }, {
+	name: "kill under workers that connect before the load", positiveExtras: []string{"connected_ms", "client_connections"},
+	fields: `"load": "workers", "connect_before_load": true, "tls": true,
+		"faults": [{"at_s": 1, "kind": "kill", "hosts": [0], "duration_s": 0.5}]`,
+}, {
 	name: "power loss", changesLeader: true, positiveExtras: []string{"power_loss_lost_bytes"},
 	fields: `"faults": [{"at_s": 0.5, "kind": "slow_disk", "hosts": [0, 1, 2], "duration_s": 2, "delay_ms": 300},
 		{"at_s": 1.5, "kind": "power_loss", "hosts": [0, 1, 2], "duration_s": 1}]`,

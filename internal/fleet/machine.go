@@ -33,7 +33,7 @@ const (
 // setupExtraNames names the time from the start of a machine's processes to the end of each step of the setup.
 var setupExtraNames = map[node.Step]string{
 	node.StepInitialize: "initialized_ms", node.StepForm: "formed_ms", node.StepPrepare: "prepared_ms",
-	node.StepCreateObjects: "objects_created_ms",
+	node.StepCreateObjects: "objects_created_ms", node.StepConnect: "connected_ms",
 }
 
 // machine runs one machine's share of a scenario.
@@ -193,29 +193,38 @@ func (m *machine) getStartupMargin() time.Duration {
 	return time.Second + m.Scenario.ElectionTimeout.Duration()
 }
 
+func (m *machine) listSetupSteps() (steps []node.Step) {
+	// Faults begin at time 0, and the setup never runs after that, so no restart or wipe initializes the cluster again.
+	if slices.Contains(m.hosts, 0) && !m.journal.hasInitialized() {
+		steps = append(steps, node.StepInitialize)
+	}
+	steps = append(steps, node.StepForm)
+	if m.Scenario.State.Objects > 0 {
+		steps = append(steps, node.StepCreateObjects)
+	}
+	steps = append(steps, node.StepPrepare)
+	if m.Scenario.ConnectsBeforeLoad {
+		// The workers are disconnected in the sample after the load, so their connections would hide a leak.
+		steps = append(steps, node.StepSampleBefore, node.StepConnect)
+	}
+	return steps
+}
+
 func (m *machine) prepareLoad(ctx context.Context) error {
 	isLocal := m.start == 0
 	deadline := m.start
 	if isLocal {
-		deadline = history.Now().Add(localStepTimeout)
-	}
-	steps := []node.Step{node.StepForm, node.StepPrepare}
-	if state := m.Scenario.State; state.Objects > 0 {
-		steps = slices.Insert(steps, 1, node.StepCreateObjects)
-		if isLocal {
-			deadline = deadline.Add(time.Duration(int64(state.Objects)*int64(state.ObjectBytes)/minCreationRate) * time.Second)
-		}
-	}
-	// Faults begin at time 0, and the setup never runs after that, so no restart or wipe initializes the cluster again.
-	if slices.Contains(m.hosts, 0) && !m.journal.hasInitialized() {
-		steps = slices.Insert(steps, 0, node.StepInitialize)
+		stateBytes := int64(m.Scenario.State.Objects) * int64(m.Scenario.State.ObjectBytes)
+		deadline = history.Now().Add(localStepTimeout + time.Duration(stateBytes/minCreationRate)*time.Second)
 	}
 	launchedAt := history.Now()
-	for _, step := range steps {
+	for _, step := range m.listSetupSteps() {
 		err := m.runStep(ctx, step, deadline, "setup")
-		m.journal.appendRecord(record{Extra: &report.Extra{
-			Name: setupExtraNames[step], Value: report.ToMilliseconds(history.Now().Sub(launchedAt)), Merge: report.MergeMax,
-		}})
+		if name, isTimed := setupExtraNames[step]; isTimed {
+			m.journal.appendRecord(record{Extra: &report.Extra{
+				Name: name, Value: report.ToMilliseconds(history.Now().Sub(launchedAt)), Merge: report.MergeMax,
+			}})
+		}
 		if err == nil && step == node.StepInitialize {
 			m.journal.appendRecord(record{IsInitialized: true})
 		}
@@ -232,7 +241,9 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 		_ = m.runStep(ctx, node.StepRenewLeases, deadline, "setup")
 		_ = sleepUntil(ctx, m.start.Add(-sampleLead))
 	}
-	_ = m.runStep(ctx, node.StepSampleBefore, deadline, "setup")
+	if !m.Scenario.ConnectsBeforeLoad {
+		_ = m.runStep(ctx, node.StepSampleBefore, deadline, "setup")
+	}
 	if isLocal {
 		m.start = history.Now().Add(localStartDelay)
 	}

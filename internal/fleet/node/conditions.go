@@ -1,11 +1,8 @@
 package node
 
 import (
-	"context"
-	"net"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
@@ -40,18 +37,6 @@ func newConditions(s *scenario.Scenario, host int) (c conditions, err error) {
 		c.distance, err = netfault.NewDistance(c.delay)
 	}
 	return c, err
-}
-
-// dialFromClient is the Dial function of a client.
-func (c *conditions) dialFromClient(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
-	if c.distance != nil && !sleepFor(ctx, c.delay) { // the round trip of TCP's handshake
-		return nil, ctx.Err()
-	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil || c.distance == nil {
-		return socket, err
-	}
-	return c.distance.DelayWrites(socket), nil
 }
 
 // drainNetwork lets the last segments arrive, as a real network does after their sender has exited.

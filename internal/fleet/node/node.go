@@ -29,6 +29,7 @@ type node struct {
 	recorder     *history.Recorder
 	host         *host            // nil in a client
 	driver       *workload.Driver // nil in a host without load
+	dialer       *clientDialer    // nil in a host
 
 	start          atomic.Int64 // history.Time of time 0, or 0
 	generator      sync.WaitGroup
@@ -120,6 +121,7 @@ func (n *node) openClient(driverConfig workload.Config) error {
 	if err != nil {
 		return err
 	}
+	n.dialer = newClientDialer(&n.conditions)
 	listMembers := func(id termraft.GroupID) []termraft.HostID {
 		return workload.GetHostIDs(n.placement.ListMembers(workload.GetGroupIndex(id)))
 	}
@@ -129,10 +131,10 @@ func (n *node) openClient(driverConfig workload.Config) error {
 		schedulerAddresses[id], objectAddresses[id] = addresses.Client, addresses.Objects
 	}
 	if n.Class >= scenario.FirstObjectClass {
-		config := remote.ClientConfig{Addresses: objectAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialFromClient}
+		config := remote.ClientConfig{Addresses: objectAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialer.dialHost}
 		n.driver, err = workload.NewObjectDriver(driverConfig, config, n.sendViolation)
 	} else {
-		config := scheduler.ClientConfig{Addresses: schedulerAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialFromClient}
+		config := scheduler.ClientConfig{Addresses: schedulerAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialer.dialHost}
 		n.driver, err = workload.NewClientDriver(driverConfig, config)
 	}
 	return err
@@ -211,6 +213,8 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 	case step == StepSampleBefore && (n.host == nil || !n.host.isSpare()):
 		// A spare host has no replicas yet, so its sample would not be comparable with the one after the load.
 		n.sendSample(report.StageBefore)
+	case step == StepConnect && n.driver != nil:
+		return n.driver.ConnectWorkers(ctx)
 	case step == StepRenewLeases && n.driver != nil:
 		n.driver.RenewAllLeases()
 	case step == StepBegin:

@@ -66,6 +66,8 @@ const (
 	StepPrepare Step = "prepare load"
 	// StepSampleBefore samples the idle process.
 	StepSampleBefore Step = "sample before the load"
+	// StepConnect connects the workers' own clients, if the scenario asks for that before the load.
+	StepConnect Step = "connect workers"
 	// StepRenewLeases renews every lease, after a long wait for time 0.
 	StepRenewLeases Step = "renew leases"
 	// StepBegin starts the load and the faults.

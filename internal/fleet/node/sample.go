@@ -28,6 +28,9 @@ func (n *node) sendSample(stage report.Stage) {
 	if n.driver != nil {
 		n.addDriverProgress(message.Progress)
 	}
+	if n.dialer != nil {
+		message.Progress.Extras = append(message.Progress.Extras, n.dialer.listExtras()...)
+	}
 	if n.host != nil {
 		message.Progress.Extras = append(message.Progress.Extras, n.host.measurements.listExtras()...)
 		message.Sample = n.host.takeSample(stage)

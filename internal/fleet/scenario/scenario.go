@@ -61,6 +61,7 @@ type Scenario struct {
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
 	ConnectsGradually  bool         `json:"connect_gradually,omitzero"`
+	ConnectsBeforeLoad bool         `json:"connect_before_load,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
 	ListsAllPeers      bool         `json:"all_peers,omitzero"`

@@ -47,6 +47,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"load": "remote"`, `load is "remote"`},
 		{`"scatter_width": 2`, "scatter_width is 2"},
 		{`"connect_gradually": true`, `connect_gradually is true: needs the load "workers"`},
+		{`"connect_before_load": true`, `connect_before_load is true: needs the load "workers"`},
 		{`"ballast_bytes": 4000000000`, "ballast_bytes is 4000000000"},
 		{`"load": "embedded", "client_machines": 1`, "client_machines is 1"},
 		{`"load_machines": [1, 1]`, "load_machines[1] is 1: is listed twice"},

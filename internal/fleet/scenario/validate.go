@@ -61,6 +61,8 @@ func (s *Scenario) validate() error {
 	requireRange(v, "election_timeout_ms", s.ElectionTimeout, 50, 60_000)
 	requireOneOf(v, "load", s.Load, LoadClient, LoadEmbedded, LoadWorkers)
 	v.require(!s.ConnectsGradually || s.Load == LoadWorkers, "connect_gradually", true, `needs the load "workers"`)
+	v.require(!s.ConnectsBeforeLoad || s.Load == LoadWorkers && !s.ConnectsGradually, "connect_before_load", true,
+		`needs the load "workers", without connect_gradually`)
 	v.require(slices.Contains([]Layout{"", LayoutRing, LayoutPlanner}, s.Layout), "layout", s.Layout,
 		`must be "ring" or "planner"`)
 	if s.ScatterWidth != 0 {

@@ -53,7 +53,8 @@ type Driver struct {
 	targets  []load.Target
 	groups   []*groupState
 	// workerClients is nil unless the load is scenario.LoadWorkers.
-	workerClients *workerClients
+	workerClients       *workerClients
+	hasConnectedWorkers bool
 
 	random        *rand.Rand
 	randomBytes   []byte
@@ -108,7 +109,7 @@ func (d *Driver) newRequest(kind operationKind, group *groupState, worker *worke
 // RunLoad sends the arrivals from now until the end of the last phase. origin is time 0.
 func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
 	from := time.Since(origin)
-	if d.workerClients != nil {
+	if d.workerClients != nil && !d.hasConnectedWorkers {
 		if err := d.startWorkers(ctx, origin); err != nil {
 			return err
 		}

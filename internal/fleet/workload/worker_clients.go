@@ -1,16 +1,20 @@
 package workload
 
 import (
+	"context"
 	"maps"
 	"runtime/debug"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
 const (
 	// seedCount is the number of addresses that a worker starts with.
 	seedCount = 3
+	// connectConcurrency keeps the handshakes of a process short enough that no client dials a second host.
+	connectConcurrency = 32
 	// workerGCPercent makes collections rare. Each scans the stacks of thousands of clients, which real workers do not share.
 	workerGCPercent = 300
 )
@@ -45,6 +49,19 @@ func (w *workerClients) assignClients(d *Driver) {
 	for index, each := range d.selectWorkers(func(*worker) bool { return true }) {
 		each.worker.client = w.clients[index]
 	}
+}
+
+// ConnectWorkers renews each worker's lease through its own client, a few at a time. It does nothing without such clients.
+func (d *Driver) ConnectWorkers(ctx context.Context) error {
+	if d.workerClients == nil {
+		return nil
+	}
+	d.workerClients.assignClients(d)
+	d.hasConnectedWorkers = true
+	workers := d.selectWorkers(func(*worker) bool { return true })
+	return d.repeatUntilApplied(ctx, len(workers), connectConcurrency, func(index int) *operation {
+		return d.newRequest(renewLease, workers[index].group, workers[index].worker, history.Now())
+	})
 }
 
 // close disconnects the workers. It does nothing if w is nil.
