@@ -4,7 +4,7 @@ import "testing"
 
 func TestRestartedPeerRefusesACloneBeforeItMeetsTheOriginal(t *testing.T) {
 	runScript(t, getScriptSettings(3), 1, func(s *script) {
-		clone := s.getHost(3).openImage("clone", s.getHost(3).peers)
+		clone := s.getHost(3).openImage("clone", s.getHost(3).peers, true)
 		s.crashHosts(1)
 		s.getHost(1).start()
 		err := s.getHost(1).process.runner.registry.CheckHandshakeInfo(3, clone.GetHandshakeInfo())

@@ -33,7 +33,8 @@ func (h *host) fetchHandshakeInfos(peer wire.HostID, addresses []string, handsha
 }
 
 // openImage returns the registry of a process that starts on an image of the volume of h, or nil.
-func (h *host) openImage(address string, peers map[wire.HostID]string) *catalog.Registry {
+// isAdopted says that the operator has declared the image to be the host's only directory.
+func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted bool) *catalog.Registry {
 	options := h.getLogOptions()
 	options.FS = h.disk.memory.Clone()
 	_, stored, err := wal.Open(options)
@@ -41,6 +42,9 @@ func (h *host) openImage(address string, peers map[wire.HostID]string) *catalog.
 		return nil
 	}
 	stored.Migrate()
+	if isAdopted {
+		catalog.AdoptDirectory(&stored.State)
+	}
 	return h.world.newRegistry(h.id, address, peers, &stored.State)
 }
 
@@ -61,7 +65,7 @@ func (w *world) newRegistry(
 func injectClone(h *host, _ time.Duration) {
 	w := h.world
 	address := pick(w.random, "clone", formatAddress(h.id))
-	clone := h.openImage(address, h.peers)
+	clone := h.openImage(address, h.peers, address != formatAddress(h.id))
 	for _, peer := range w.hosts {
 		connected := w.getRoute(h.id, peer.id).connection
 		isRecognizable := address != formatAddress(h.id) || connected.dialer == h.process && connected.acceptor == peer.process
@@ -79,14 +83,14 @@ func injectClone(h *host, _ time.Duration) {
 	}
 }
 
-// injectCopiedVolume starts an image of h for a test cluster, lets an empty host join it, and checks whom it would dial.
+// injectCopiedVolume adopts an image of h for a test cluster, lets an empty host join it, and checks whom it would dial.
 func injectCopiedVolume(h *host, _ time.Duration) {
 	w := h.world
 	peers := map[wire.HostID]string{}
 	for _, i := range w.random.Perm(len(w.hosts))[:w.random.IntN(len(w.hosts))] {
 		peers[w.hosts[i].id] = "copy-" + formatAddress(w.hosts[i].id)
 	}
-	copied := h.openImage("copy-"+formatAddress(h.id), peers)
+	copied := h.openImage("copy-"+formatAddress(h.id), peers, true)
 	if copied == nil {
 		return
 	}
@@ -104,6 +108,10 @@ func injectCopiedVolume(h *host, _ time.Duration) {
 		w.count("copy with stored addresses")
 		if !empty.IsCopy() {
 			w.fail("copy", "an empty host that joins the copy of host %d would use the catalog's addresses", h.id)
+		}
+		unadopted := h.openImage("copy-"+formatAddress(h.id), peers, false)
+		if h.isInitialized && unadopted.CheckHandshakeInfo(emptyID, empty.GetHandshakeInfo()) == nil {
+			w.fail("copy", "the copy of host %d admits an empty host without an adoption", h.id)
 		}
 	}
 }
