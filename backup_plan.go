@@ -108,6 +108,7 @@ func (groups backupGroups) addHosts(id GroupID, hosts ...HostID) *backup.Group {
 func (h *Host) addSurveyedGroups(ctx context.Context, groups backupGroups, selectedIDs []GroupID) error {
 	survey, err := h.SurveyCluster(ctx)
 	var reachableHosts []HostID
+	newestVersions := map[GroupID]uint64{}
 	for _, surveyed := range survey.Hosts {
 		if surveyed.Report == nil {
 			continue
@@ -119,7 +120,11 @@ func (h *Host) addSurveyedGroups(ctx context.Context, groups backupGroups, selec
 			}
 		}
 		for _, location := range surveyed.Report.CatalogCopy.Groups {
-			groups.addHosts(location.ID, location.Voters...).VoterCount = location.VoterCount
+			group, copied := groups.addHosts(location.ID, location.Voters...), surveyed.Report.RecordVersions[location.ID]
+			if copied.Version >= newestVersions[location.ID] {
+				newestVersions[location.ID] = copied.Version
+				group.VoterCount, group.PinnedAt = location.VoterCount, wire.Position{Index: copied.PinIndex, Term: copied.PinTerm}
+			}
 		}
 	}
 	h.agent.Use(func(agent *catalog.Agent) {

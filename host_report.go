@@ -29,6 +29,16 @@ type HostReport struct {
 	// CatalogCopy is set while the host has a replica of the catalog that knows no leader. It holds that replica's Hosts
 	// and Groups, which may be out of date, but also name the groups that have no reachable member.
 	CatalogCopy ClusterStatus
+	// RecordVersions dates each group of CatalogCopy.
+	RecordVersions map[GroupID]RecordVersion
+}
+
+// RecordVersion says how recent a copy of the catalog's record of a group is.
+type RecordVersion struct {
+	// Version rises with each change of the record.
+	Version uint64
+	// PinIndex and PinTerm identify the group's log entry of the last membership call that the record includes.
+	PinIndex, PinTerm uint64
 }
 
 // HostLoad holds a host's rates, per second, and its latencies.
@@ -122,8 +132,9 @@ func (r *hostReporter) encodeReport() []byte {
 		DiskError: abbreviateError(stats.DiskErr), CertificateError: abbreviateError(stats.Certificate.Err),
 		Impairment: stats.Impairment,
 		Load:       computeHostLoad(&start.host, stats, end.takenAt.Sub(start.takenAt)),
-		Replicas:   make([]ReplicaSummary, 0, len(groups)), CatalogCopy: r.host.readLeaderlessCatalog(),
+		Replicas:   make([]ReplicaSummary, 0, len(groups)),
 	}
+	r.host.addLeaderlessCatalog(&report)
 	for _, group := range groups {
 		if group.handle.GetView().Removed {
 			continue
@@ -137,14 +148,19 @@ func (r *hostReporter) encodeReport() []byte {
 	return encoded.Bytes()
 }
 
-func (h *Host) readLeaderlessCatalog() (status ClusterStatus) {
+func (h *Host) addLeaderlessCatalog(report *HostReport) {
 	if replica := h.GetCatalogStatus().Replica; replica != nil && replica.Leader == 0 {
 		h.agent.Use(func(agent *catalog.Agent) {
 			hosts, groups := agent.ReadLocalReplica()
-			h.addRecords(&status, hosts, groups)
+			h.addRecords(&report.CatalogCopy, hosts, groups)
+			report.RecordVersions = make(map[GroupID]RecordVersion, len(groups))
+			for _, record := range groups {
+				report.RecordVersions[GroupID(record.ID)] = RecordVersion{
+					Version: record.Version, PinIndex: record.PinnedAt.Index, PinTerm: record.PinnedAt.Term,
+				}
+			}
 		})
 	}
-	return status
 }
 
 func (r *ReplicaSummary) setLoad(start, end GroupStats, period time.Duration) {

@@ -57,8 +57,9 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 	}
 	reducedTargets := c.listTargetsLeftWithOneVoter(targets)
 	earlierRemovals := c.listEarlierRemovals(targets, h.host.ID())
+	var managed []termraft.GroupLocation
 	if c.changesMembers() {
-		if err := h.readPlacements(ctx, c, targets); err != nil {
+		if managed, err = h.readPlacements(ctx, c, targets, result); err != nil {
 			return err
 		}
 	}
@@ -69,6 +70,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		return h.changeGroup(ctx, c, t)
 	})
 	h.confirmRemovals(ctx, earlierRemovals)
+	targets = append(targets, h.pinRemainingGroups(ctx, c, managed, targets, result)...)
 	// "groups=all" selects every stopped replica for a deletion, since only the attempt shows whether it is removed.
 	targets = slices.DeleteFunc(targets, func(t *target) bool {
 		return c.isAllGroups && t.group == nil && errors.Is(t.err, errNotRemoved)
@@ -86,6 +88,7 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		}
 	}
 	result.addTargets(targets)
+	slices.Sort(result.Pinned)
 	for _, t := range reducedTargets {
 		if t.err == nil {
 			result.SingleVoter = append(result.SingleVoter, t.id)

@@ -26,36 +26,55 @@ func (h *handler) confirmSelection(ctx context.Context, c *change, targets []*ta
 	})
 }
 
-// readPlacements sets isManaged and isPinned of targets, unless the catalog is unavailable. It refuses the whole of a
-// replacement that would fail in a managed group, so that no group is pinned for it.
-func (h *handler) readPlacements(ctx context.Context, c *change, targets []*target) error {
+// readPlacements returns the managed groups that c names, and sets isManaged and isPinned of targets, unless the catalog is
+// unavailable. It refuses the whole of a replacement that would fail in a managed group, so that no group is pinned for it.
+func (h *handler) readPlacements(
+	ctx context.Context, c *change, targets []*target, result *ChangeResult,
+) (managed []termraft.GroupLocation, err error) {
 	status := h.host.GetCatalogStatus()
-	if !status.HasManagedReplicas && (c.action != ActionReplaceMember || status.Err != nil) {
-		return nil
+	needsCatalog := c.isAllGroups || c.action == ActionReplaceMember || slices.ContainsFunc(targets, (*target).isRemoved)
+	var cluster termraft.ClusterStatus
+	switch {
+	case status.HasManagedReplicas || needsCatalog && status.Err == nil:
+		cluster, err = h.host.DescribeCluster(ctx)
+	case needsCatalog:
+		cluster.PartialReason = formatError(status.Err)
+	default:
+		return nil, nil
 	}
-	cluster, err := h.host.DescribeCluster(ctx)
 	if err != nil || cluster.PartialReason != "" {
-		return err
+		if c.isAllGroups {
+			result.PinError = cluster.PartialReason
+		}
+		return nil, err
 	}
 	isManaged := map[termraft.GroupID]bool{}
 	for _, location := range c.selectLocations(cluster.Groups) {
-		isManaged[location.ID] = location.VoterCount > 0
-		members := slices.Concat(location.Voters, location.Others)
-		if isManaged[location.ID] && slices.Contains(location.Voters, c.host) && slices.Contains(members, c.replacement) {
-			return fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
+		if location.VoterCount == 0 {
+			continue
+		}
+		if slices.Contains(location.Voters, c.host) && hasLocatedMember(location, c.replacement) {
+			return nil, fmt.Errorf("%w: the cluster has placed group %d on both hosts, so it would lose a voter; "+
 				"run `termraft decommission %d` instead", errRefused, location.ID, c.host)
 		}
+		isManaged[location.ID], managed = true, append(managed, location)
 	}
 	for _, t := range targets {
 		t.isManaged, t.isPinned = isManaged[t.id], !isManaged[t.id]
 	}
-	return nil
+	return managed, nil
 }
 
+func hasLocatedMember(location termraft.GroupLocation, id termraft.HostID) bool {
+	return slices.Contains(location.Voters, id) || slices.Contains(location.Others, id)
+}
+
+func (t *target) isRemoved() bool { return t.group.Status().Removed }
+
 // replaceMember lets the replacement be a voter already only if the group is pinned, since the cluster may otherwise have
-// made it one.
+// made it one. With "groups=all", the pin may be that of a request to another host, and so proves nothing.
 func (c *change) replaceMember(ctx context.Context, t *target) error {
-	if t.isPinned && !t.isUnchanged {
+	if t.isPinned && !c.isAllGroups {
 		return t.group.ReplaceMember(ctx, c.host, c.replacement)
 	}
 	hasMember := func() bool {

@@ -173,6 +173,8 @@ type ChangeResult struct {
 	Unchanged []termraft.GroupID `json:"unchanged,omitempty"`
 	// Pinned lists the managed groups that a change of members has pinned, or may have. It is empty without the catalog.
 	Pinned []termraft.GroupID `json:"pinned,omitempty"`
+	// PinError says why a change of members with "groups=all" could not pin the managed groups that this host does not run.
+	PinError string `json:"pin_error,omitempty"`
 	// SingleVoter lists those of Succeeded that the change has left with only one voter.
 	SingleVoter []termraft.GroupID `json:"single_voter,omitempty"`
 }

@@ -77,9 +77,19 @@ func (c *groupChange) execute(command *cobra.Command) error {
 	err = c.sendRequests(command.Context(), clients, statuses, &report)
 	err = errors.Join(err, c.flags.printResult(command, report, report.printText), report.checkFailures(err))
 	if err == nil && c.shouldWait && c.selection.isAll && c.leaving != 0 {
-		return waitForCatalogMove(command, clients, c.leaving, deadline)
+		return cmp.Or(waitForCatalogMove(command, clients, c.leaving, deadline), report.checkPins(c.leaving))
 	}
 	return err
+}
+
+// checkPins returns an attentionError if no host has pinned the groups that the cluster could move to leaving.
+func (r *changeReport) checkPins(leaving termraft.HostID) error {
+	hasPinned := func(result *admin.ChangeResult) bool { return result.PinError == "" }
+	if len(r.Results) == 0 || slices.ContainsFunc(r.Results, hasPinned) {
+		return nil
+	}
+	return attentionError{fmt.Errorf("the groups are changed, but the cluster can move others to host %d; repeat the command: %s",
+		leaving, sanitizeText(r.Results[0].PinError))}
 }
 
 // checkHosts refuses hosts of different clusters, a new member that one of the hosts could not reach, an unknown host,

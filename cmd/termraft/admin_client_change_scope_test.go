@@ -90,3 +90,13 @@ func TestRemovalTrustsNoStoredMembershipOfTheCatalog(t *testing.T) {
 	})
 	runOfflineCommand(t, 3, "keep host 4 running", "members", "remove", "4", "--all-groups", address)
 }
+
+func TestRemovalFromAllGroupsIsIncompleteUntilAHostHasPinnedTheOthers(t *testing.T) {
+	t.Parallel()
+	address := startScriptedAdmin(t, map[string]any{
+		"status":        newScriptedStatus(1, admin.Host{ID: 4}),
+		"remove-member": admin.ChangeResult{HostID: 1, Succeeded: []termraft.GroupID{1}, PinError: "the catalog is unavailable"},
+		"cluster":       termraft.ClusterStatus{Catalog: termraft.GroupLocation{Voters: []termraft.HostID{1, 2, 3}}},
+	})
+	runOfflineCommand(t, 3, "can move others to host 4", "members", "remove", "4", "--all-groups", address)
+}

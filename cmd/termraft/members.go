@@ -56,7 +56,7 @@ If --all-groups replaces the old host's last replica, the command also waits unt
 moved off it.
 
 If the new host is a voter already, the command only removes the old one from a pinned group. It
-refuses that for a managed group, and while the catalog is unavailable.`,
+refuses that for a managed group, with --all-groups, and while the catalog is unavailable.`,
 			Example: "  termraft members replace 3 6 --all-groups",
 		}),
 		newMembersListCommand(&flags), newSetAddressCommand(&flags), newRemoveAddressCommand(&flags),

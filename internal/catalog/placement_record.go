@@ -79,8 +79,12 @@ func (r *GroupRecord) allowsMove(move placement.Move) bool {
 		return false
 	}
 	isCancellation := move.Add == 0 && r.hasLearner(move.Remove)
-	// The replacement of a leaving learner cannot wait for its promotion.
-	isNext := len(r.Learners) == 0 || move.Reason == placement.ReasonDecommission && r.hasLearner(move.Remove)
+	// The replacement of a leaving learner cannot wait for its promotion, nor a decommission for a learner that is never canceled.
+	isAwaited := func(l wire.Learner) bool {
+		return l.Replaces == move.Remove || l.Host == move.Add || !slices.Contains(r.listKeptLearners(), l.Host)
+	}
+	isNext := len(r.Learners) == 0 ||
+		move.Reason == placement.ReasonDecommission && (r.hasLearner(move.Remove) || !slices.ContainsFunc(r.Learners, isAwaited))
 	return isCancellation || isNext && (r.Move == nil || r.Move.Add == 0) && r.fitsMove(move)
 }
 
@@ -117,6 +121,14 @@ func (r *GroupRecord) listExcludedHosts(hosts []HostRecord) []wire.HostID {
 		return r.RemovedHosts
 	}
 	return nil
+}
+
+// listKeptLearners returns the learners that manual changes have added, unless a placement has superseded those.
+func (r *GroupRecord) listKeptLearners() []wire.HostID {
+	if r.VoterCount > 0 || r.Target != nil {
+		return nil
+	}
+	return r.ManualLearners
 }
 
 // followMembership updates the placement after Members has replaced previous.
@@ -175,7 +187,7 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 	for _, r := range groups {
 		group := placement.Group{
 			ID: r.ID, Voters: r.Voters, NonVoters: r.NonVoters, Learners: r.Learners, VoterCount: r.VoterCount,
-			Target: r.Target, Excluded: r.listExcludedHosts(hosts),
+			Target: r.Target, Excluded: r.listExcludedHosts(hosts), KeptLearners: r.listKeptLearners(),
 		}
 		switch {
 		case r.isMoveWaiting() && r.Move.Add != 0:

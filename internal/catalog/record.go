@@ -139,8 +139,9 @@ type Members struct {
 	Learners  []wire.Learner `json:"learners,omitempty"`
 	NonVoters []wire.HostID  `json:"non_voters,omitempty"`
 	// These are the fields of wire.Membership. Only a finalized cluster sets them.
-	PinnedAt     wire.Position `json:"pinned_at,omitzero"`
-	RemovedHosts []wire.HostID `json:"removed_hosts,omitempty"`
+	PinnedAt       wire.Position `json:"pinned_at,omitzero"`
+	RemovedHosts   []wire.HostID `json:"removed_hosts,omitempty"`
+	ManualLearners []wire.HostID `json:"manual_learners,omitempty"`
 }
 
 func describeMembership(membership *wire.Membership, isCommitted bool) Members {
@@ -151,6 +152,7 @@ func describeMembership(membership *wire.Membership, isCommitted bool) Members {
 	if isCommitted {
 		members.Index = membership.Position.Index
 		members.PinnedAt, members.RemovedHosts = membership.PinnedAt, membership.RemovedHosts
+		members.ManualLearners = membership.ManualLearners
 	}
 	for _, host := range membership.ListHosts() {
 		if slices.ContainsFunc(membership.Voters, func(voter wire.Member) bool { return voter.Host == host }) {

@@ -44,7 +44,7 @@ func ListRequiredMoves(view *View) []Move {
 	return l.plan.Moves
 }
 
-// resolveLearners removes the learners that cannot catch up, and counts the others as voters.
+// resolveLearners removes the learners that cannot catch up, except Group.KeptLearners, and counts the others as voters.
 func (l *layout) resolveLearners(g *group) {
 	reachableCount := countHosts(g.voters, g.isWorkingOn)
 	g.hasMajority = reachableCount > len(g.voters)/2 || len(g.voters) == 0
@@ -54,11 +54,17 @@ func (l *layout) resolveLearners(g *group) {
 		h := l.getHost(learner.Host)
 		needsMoves := g.VoterCount > 0 || g.Target != nil ||
 			slices.ContainsFunc(slices.Concat(g.Voters, g.NonVoters), isLeaving)
-		if h.IsLeaving && learner.Replaces == 0 && g.VoterCount == 0 && g.Target == nil {
+		hasFailed := needsMoves && (h.Availability != Live || !h.isRegistered)
+		switch {
+		case h.IsLeaving && learner.Replaces == 0 && g.VoterCount == 0 && g.Target == nil:
 			replaced = append(replaced, h) // only the learner records that the group is to have another voter
-		} else if h.IsLeaving || needsMoves && (h.Availability != Live || !h.isRegistered) {
+		case h.IsLeaving || hasFailed && !slices.Contains(g.KeptLearners, h.ID):
 			failed = append(failed, h)
-		} else if g.hasMajority {
+		case !g.hasMajority:
+		case hasFailed && learner.Replaces != 0 && isLeaving(learner.Replaces):
+			l.replaceVoter(g, l.hostsByID[learner.Replaces], h)
+			l.plan.Blocked = append(l.plan.Blocked, BlockedGroup{Group: g.ID, Need: ReasonDecommission, Cause: CauseKeptLearner})
+		case !hasFailed:
 			l.replaceVoter(g, l.hostsByID[learner.Replaces], h)
 		}
 	}

@@ -66,6 +66,8 @@ type Group struct {
 	Target     []wire.HostID
 	// Excluded lists hosts that the planner must not choose as destinations.
 	Excluded []wire.HostID
+	// KeptLearners lists the hosts of those Learners that the planner removes only if they are leaving.
+	KeptLearners []wire.HostID
 	// FinalVoters, if set, is where the unfinished optional moves of the previous plan lead. Small clusters ignore it.
 	FinalVoters []wire.HostID
 	// IsForming says that Voters have been chosen, but have not created the group, so that it cannot move yet.
@@ -113,7 +115,9 @@ const (
 	CauseNoMajority    Cause = "no majority of its voters answers; start them, or recover or destroy the group"
 	CauseNoDestination Cause = "no other host can take a replica; start one that has Config.OnUnknownGroup, " +
 		"or give the group fewer voters"
-	CauseNoSpace Cause = "no other host has the disk space for a replica; add a host, or free space"
+	CauseNoSpace     Cause = "no other host has the disk space for a replica; add a host, or free space"
+	CauseKeptLearner Cause = "the learner that was added by hand as the replacement does not catch up; " +
+		"start its host, or remove it with `termraft members remove` (Group.RemoveMember)"
 )
 
 // BlockedGroup is a group that the moves of a Plan leave with a need.

@@ -62,6 +62,7 @@ func (r *Replica) cloneMembership() wire.Membership {
 		Voters: slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
 		NonVoters: slices.Clone(r.membership.NonVoters),
 		PinnedAt:  r.membership.PinnedAt, RemovedHosts: slices.Clone(r.membership.RemovedHosts),
+		ManualLearners: slices.Clone(r.membership.ManualLearners),
 	}
 }
 
@@ -88,6 +89,7 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 	if change.IsManual {
 		r.recordManualChange(&next, change)
 	}
+	next.ManualLearners = slices.DeleteFunc(next.ManualLearners, func(host wire.HostID) bool { return findLearner(&next, host) < 0 })
 	isCurrent := change.BaseIndex == 0 || change.BaseIndex == r.membership.Position.Index
 	return next, isValid && isCurrent && len(next.Voters) > 0
 }
@@ -98,6 +100,9 @@ func (r *Replica) recordManualChange(next *wire.Membership, change wire.Membersh
 	removed := change.Host
 	if change.Kind == wire.ChangeAdd {
 		removed = change.Replaces
+		if !slices.Contains(next.ManualLearners, change.Host) {
+			next.ManualLearners = append(next.ManualLearners, change.Host)
+		}
 	}
 	hosts := slices.DeleteFunc(next.RemovedHosts, func(host wire.HostID) bool { return host == change.Host || host == removed })
 	if removed != 0 {

@@ -29,6 +29,8 @@ type Membership struct {
 	PinnedAt Position
 	// RemovedHosts holds the hosts that manual changes have last removed or made non-voters, in that order.
 	RemovedHosts []HostID
+	// ManualLearners holds the hosts of those Learners that manual changes have named.
+	ManualLearners []HostID
 	// RecoveredAfter is the last entry that the latest recovery has kept of the earlier lineage, or zero.
 	RecoveredAfter Position
 	// UnknownFields holds the ignorable tagged fields of a later build, so that all replicas encode the same bytes.

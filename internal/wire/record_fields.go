@@ -21,6 +21,7 @@ func (m *Membership) visitFields(c *FieldCodec) {
 	VisitList(c, Required(3), &m.RemovedHosts)
 	VisitUvarint(c, Ignorable(4), &m.RecoveredAfter.Index)
 	VisitUvarint(c, Ignorable(5), &m.RecoveredAfter.Term)
+	VisitList(c, Required(6), &m.ManualLearners)
 	c.PreserveUnknownFields(&m.UnknownFields)
 }
 
