@@ -28,7 +28,7 @@ func (g *Group) AddMember(ctx context.Context, id HostID) error {
 
 // AddNonVoter makes the replica on host id a permanent non-voter: it receives and applies the log, serves reads and
 // forwards proposals, and counts for no majority. A voter is demoted, under the conditions of [Group.RemoveMember]. A
-// learner's promotion is canceled, with any replacement that it was due to make.
+// learner's promotion is canceled, with any replacement that it was due to make. In any other case, a managed group stays managed.
 func (g *Group) AddNonVoter(ctx context.Context, id HostID) error {
 	return g.changeMembership(ctx, g.newChange(ctx, wire.ChangeAddNonVoter, id))
 }

@@ -34,8 +34,8 @@ type target struct {
 	err   error
 	// isUnchanged says that "groups=all" finds nothing to do in the group. A change of members still pins it.
 	isUnchanged bool
-	// These describe the placement before the change. Neither is set if it is unknown.
-	isManaged, isPinned bool
+	// These say that the change pins a managed group, or that the group was pinned before. Neither is set without the catalog.
+	losesPlacement, isPinned bool
 }
 
 func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeResult) error {
@@ -166,7 +166,7 @@ func isChangePending(err error) bool {
 func (r *ChangeResult) addTargets(targets []*target) {
 	indexByMessage := map[string]int{}
 	for _, t := range targets {
-		if t.isManaged && (t.err == nil || isChangePending(t.err)) {
+		if t.losesPlacement && (t.err == nil || isChangePending(t.err)) {
 			r.Pinned = append(r.Pinned, t.id)
 		}
 		if t.err == nil && t.isUnchanged {

@@ -26,8 +26,8 @@ func (h *handler) confirmSelection(ctx context.Context, c *change, targets []*ta
 	})
 }
 
-// readPlacements returns the managed groups that c names, and sets isManaged and isPinned of targets, unless the catalog is
-// unavailable. It refuses the whole of a replacement that would fail in a managed group, so that no group is pinned for it.
+// readPlacements returns the managed groups that c names, and sets losesPlacement and isPinned of targets, unless the catalog
+// is unavailable. It refuses the whole of a replacement that would fail in a managed group, so that no group is pinned for it.
 func (h *handler) readPlacements(
 	ctx context.Context, c *change, targets []*target, result *ChangeResult,
 ) (managed []termraft.GroupLocation, err error) {
@@ -60,7 +60,9 @@ func (h *handler) readPlacements(
 		isManaged[location.ID], managed = true, append(managed, location)
 	}
 	for _, t := range targets {
-		t.isManaged, t.isPinned = isManaged[t.id], !isManaged[t.id]
+		member, isMember := diagnosis.FindMember(new(t.group.Status()), c.host)
+		keepsPlacement := c.action == ActionAddNonVoter && (!isMember || member.NonVoter)
+		t.losesPlacement, t.isPinned = isManaged[t.id] && !keepsPlacement, !isManaged[t.id]
 	}
 	return managed, nil
 }

@@ -25,8 +25,8 @@ func (h *handler) pinRemainingGroups(
 	}
 	isCovered := map[termraft.GroupID]bool{}
 	for _, t := range targets {
-		isCovered[t.id] = t.err != nil || !t.isRemoved() // a move may have removed this host before c
-		t.isManaged = t.isManaged && isCovered[t.id]     // so that result.Pinned lists it once
+		isCovered[t.id] = t.err != nil || !t.isRemoved()       // a move may have removed this host before c
+		t.losesPlacement = t.losesPlacement && isCovered[t.id] // so that result.Pinned lists it once
 	}
 	remaining := slices.DeleteFunc(listTargets(managed), func(t *target) bool { return isCovered[t.id] })
 	changeTargets(remaining, func(t *target) error { return h.host.PinGroup(ctx, t.id) })

@@ -41,9 +41,10 @@ type pinQuery struct {
 
 // pinAnswer describes the sender's latest membership. For pinQueryLeader, a read barrier precedes it.
 type pinAnswer struct {
-	ID       uint64        `json:"id"`
-	Lineage  uint64        `json:"lineage"`
-	PinnedAt wire.Position `json:"pinned_at,omitzero"`
+	ID              uint64        `json:"id"`
+	Lineage         uint64        `json:"lineage"`
+	PinnedAt        wire.Position `json:"pinned_at,omitzero"`
+	NonVoterAddedAt wire.Position `json:"non_voter_added_at,omitzero"`
 	// These answer the other kinds.
 	Index uint64 `json:"index,omitempty"`
 	Mark  *bool  `json:"mark,omitempty"` // nil if registryContent.PlacedGroups lacks the group
@@ -72,7 +73,8 @@ func (a *Agent) passPinBarrier(call *Call, record *GroupRecord) bool {
 	call.query.Hosts = sortHosts(slices.Concat(call.query.Hosts, record.Voters)) // for their addresses and versions
 	if a.registry.GetMinProtocolVersion() >= protocol6Rules {
 		for _, answer := range a.sendPinQueries(call, record.Voters, pinQuery{Group: record.ID, Kind: pinQueryLeader}).answers {
-			if answer.Lineage == record.Lineage && !answer.PinnedAt.IsNewerThan(record.PinnedAt) {
+			if answer.Lineage == record.Lineage && !answer.PinnedAt.IsNewerThan(record.PinnedAt) &&
+				!answer.NonVoterAddedAt.IsNewerThan(record.NonVoterAddedAt) {
 				call.Err = nil
 			}
 		}
@@ -121,7 +123,7 @@ func (a *Agent) answerPinQueries() {
 		isDone := read.call.IsDone()
 		if isDone && read.call.GetResult().Err == nil {
 			membership := read.group.GetView().Membership
-			answer := &pinAnswer{ID: read.queryID, Lineage: membership.Lineage, PinnedAt: membership.PinnedAt}
+			answer := &pinAnswer{ID: read.queryID, Lineage: membership.Lineage, PinnedAt: membership.PinnedAt, NonVoterAddedAt: membership.NonVoterAddedAt}
 			a.send(read.sender, &message{PinAnswer: answer})
 		}
 		return isDone

@@ -97,9 +97,11 @@ func (r *GroupRecord) fitsMove(move placement.Move) bool {
 // previous can no longer begin, and any later one is planned from the pinned record.
 func (r *GroupRecord) followManualChange(previous *Members, version uint64) {
 	if r.Index == 0 { // the first report after a recovery may be of an uncommitted membership, which describes no pin
-		r.PinnedAt = previous.PinnedAt
+		r.PinnedAt, r.NonVoterAddedAt = previous.PinnedAt, previous.NonVoterAddedAt
 	}
-	if r.PinnedAt.IsNewerThan(previous.PinnedAt) {
+	isRequested := func(host wire.HostID) bool { return slices.Contains(r.Target, host) }
+	if r.PinnedAt.IsNewerThan(previous.PinnedAt) ||
+		r.NonVoterAddedAt.IsNewerThan(previous.NonVoterAddedAt) && slices.ContainsFunc(r.NonVoters, isRequested) {
 		r.VoterCount, r.Target = 0, nil
 		r.PlacementVersion, r.IsPinnedByChange = version, true
 	}

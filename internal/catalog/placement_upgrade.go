@@ -72,6 +72,11 @@ func (a *Agent) confirmUnplaced(call *Call, id wire.GroupID) bool {
 	voters := describeMembership(r.summary.Latest, false).Voters
 	b := a.sendPinQueries(call, voters, pinQuery{Group: id, Kind: pinQueryReadMark})
 	a.scheduleStep(b.sendAt - a.now)
+	for _, answer := range b.answers {
+		if answer.Mark != nil && *answer.Mark { // the previous release records a placement without waiting for a majority
+			return false
+		}
+	}
 	a.advanceSurvey(&b.versions, voters, surveyRequest{})
 	return hasMajorityOf(voters, func(host wire.HostID) bool {
 		answer, c := b.answers[host], a.getContact(host)

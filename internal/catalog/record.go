@@ -139,9 +139,10 @@ type Members struct {
 	Learners  []wire.Learner `json:"learners,omitempty"`
 	NonVoters []wire.HostID  `json:"non_voters,omitempty"`
 	// These are the fields of wire.Membership. Only a finalized cluster sets them.
-	PinnedAt       wire.Position `json:"pinned_at,omitzero"`
-	RemovedHosts   []wire.HostID `json:"removed_hosts,omitempty"`
-	ManualLearners []wire.HostID `json:"manual_learners,omitempty"`
+	PinnedAt        wire.Position `json:"pinned_at,omitzero"`
+	RemovedHosts    []wire.HostID `json:"removed_hosts,omitempty"`
+	ManualLearners  []wire.HostID `json:"manual_learners,omitempty"`
+	NonVoterAddedAt wire.Position `json:"non_voter_added_at,omitzero"`
 }
 
 func describeMembership(membership *wire.Membership, isCommitted bool) Members {
@@ -152,7 +153,7 @@ func describeMembership(membership *wire.Membership, isCommitted bool) Members {
 	if isCommitted {
 		members.Index = membership.Position.Index
 		members.PinnedAt, members.RemovedHosts = membership.PinnedAt, membership.RemovedHosts
-		members.ManualLearners = membership.ManualLearners
+		members.ManualLearners, members.NonVoterAddedAt = membership.ManualLearners, membership.NonVoterAddedAt
 	}
 	for _, host := range membership.ListHosts() {
 		if slices.ContainsFunc(membership.Voters, func(voter wire.Member) bool { return voter.Host == host }) {

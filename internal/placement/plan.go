@@ -101,9 +101,16 @@ func (l *layout) addRequiredMoves() {
 
 func (l *layout) blockGroup(g *group, need Reason) {
 	blocked := BlockedGroup{Group: g.ID, Need: need, Cause: CauseNoDestination}
-	if !g.hasMajority {
+	isDestination := func(id wire.HostID) bool {
+		h := l.hostsByID[id]
+		return h != nil && h.IsDestination() && !g.hasMember(h) && h.hasSpaceFor(g)
+	}
+	switch {
+	case !g.hasMajority:
 		blocked.Cause = CauseNoMajority
-	} else if l.isBlockedBySpace(g) {
+	case g.Target == nil && slices.ContainsFunc(g.Excluded, isDestination):
+		blocked.Cause = CauseExcluded
+	case l.isBlockedBySpace(g):
 		blocked.Cause = CauseNoSpace
 	}
 	if count := len(l.plan.Blocked); count == 0 || l.plan.Blocked[count-1] != blocked {

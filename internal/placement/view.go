@@ -115,7 +115,9 @@ const (
 	CauseNoMajority    Cause = "no majority of its voters answers; start them, or recover or destroy the group"
 	CauseNoDestination Cause = "no other host can take a replica; start one that has Config.OnUnknownGroup, " +
 		"or give the group fewer voters"
-	CauseNoSpace     Cause = "no other host has the disk space for a replica; add a host, or free space"
+	CauseNoSpace  Cause = "no other host has the disk space for a replica; add a host, or free space"
+	CauseExcluded Cause = "every other host that could take a replica was removed by hand; add a host, " +
+		"or run `termraft groups manage` or `groups pin --voters` (Host.SetGroupPlacement)"
 	CauseKeptLearner Cause = "the learner that was added by hand as the replacement does not catch up; " +
 		"start its host, or remove it with `termraft members remove` (Group.RemoveMember)"
 )

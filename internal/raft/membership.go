@@ -48,7 +48,8 @@ func (r *Replica) proposeChange(entry *wire.Entry) wire.RejectionReason {
 	switch {
 	case reason != wire.RejectionNone:
 	case slices.Equal(next.Voters, r.membership.Voters) && slices.Equal(next.Learners, r.membership.Learners) &&
-		slices.Equal(next.NonVoters, r.membership.NonVoters) && !next.Destroyed && next.PinnedAt == r.membership.PinnedAt:
+		slices.Equal(next.NonVoters, r.membership.NonVoters) && !next.Destroyed &&
+		next.PinnedAt == r.membership.PinnedAt && next.NonVoterAddedAt == r.membership.NonVoterAddedAt:
 		r.appendAsLeader(&wire.Entry{Kind: wire.EntryNoop, Origin: entry.Origin})
 	default:
 		r.appendMembership(next, entry.Origin)
@@ -62,7 +63,7 @@ func (r *Replica) cloneMembership() wire.Membership {
 		Voters: slices.Clone(r.membership.Voters), Learners: slices.Clone(r.membership.Learners),
 		NonVoters: slices.Clone(r.membership.NonVoters),
 		PinnedAt:  r.membership.PinnedAt, RemovedHosts: slices.Clone(r.membership.RemovedHosts),
-		ManualLearners: slices.Clone(r.membership.ManualLearners),
+		ManualLearners: slices.Clone(r.membership.ManualLearners), NonVoterAddedAt: r.membership.NonVoterAddedAt,
 	}
 }
 
@@ -96,6 +97,10 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 
 // recordManualChange sets the fields of next that keep the placement job from undoing change.
 func (r *Replica) recordManualChange(next *wire.Membership, change wire.MembershipChange) {
+	if change.Kind == wire.ChangeAddNonVoter && findHost(r.membership.Voters, change.Host) < 0 && findLearner(r.membership, change.Host) < 0 {
+		next.NonVoterAddedAt = r.getNextPosition()
+		return
+	}
 	next.PinnedAt = r.getNextPosition()
 	removed := change.Host
 	if change.Kind == wire.ChangeAdd {

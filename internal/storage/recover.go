@@ -218,7 +218,8 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 		Position: wire.Position{Index: next, Term: promotion.Term}, Lineage: lineage,
 		Voters: []wire.Member{{Host: w.recovery.Host, Replica: replica}}, Learners: promotion.Learners,
 		NonVoters: promotion.NonVoters, PinnedAt: GetLatestMembership(group).PinnedAt,
-		RecoveredAfter: promotion.RecoveredAfter,
+		NonVoterAddedAt: GetLatestMembership(group).NonVoterAddedAt,
+		RecoveredAfter:  promotion.RecoveredAfter,
 	}
 	w.batch.PutHardState(group.ID, wire.HardState{
 		Replica: replica, Term: promotion.Term, Vote: replica,

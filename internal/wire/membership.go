@@ -27,6 +27,9 @@ type Membership struct {
 	Destroyed bool
 	// PinnedAt is the position of the last manual change, or zero. The catalog pins the group when it sees a newer one.
 	PinnedAt Position
+	// NonVoterAddedAt is set instead of PinnedAt for a manual change that adds a non-voter, and demotes no member. The
+	// catalog then only drops the voters that a placement has requested, since no other move promotes a non-voter.
+	NonVoterAddedAt Position
 	// RemovedHosts holds the hosts that manual changes have last removed or made non-voters, in that order.
 	RemovedHosts []HostID
 	// ManualLearners holds the hosts of those Learners that manual changes have named.
@@ -144,7 +147,7 @@ type MembershipChange struct {
 	Host, Replaces HostID
 	// BaseIndex, if set, makes the change invalid unless the latest membership has that index.
 	BaseIndex uint64
-	// IsManual makes the change set Membership.PinnedAt, even if it has no other effect.
+	// IsManual makes the change set Membership.PinnedAt or NonVoterAddedAt, even if it has no other effect.
 	IsManual bool
 }
 

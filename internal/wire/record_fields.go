@@ -22,6 +22,8 @@ func (m *Membership) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Ignorable(4), &m.RecoveredAfter.Index)
 	VisitUvarint(c, Ignorable(5), &m.RecoveredAfter.Term)
 	VisitList(c, Required(6), &m.ManualLearners)
+	VisitUvarint(c, Required(7), &m.NonVoterAddedAt.Index)
+	VisitUvarint(c, Required(8), &m.NonVoterAddedAt.Term)
 	c.PreserveUnknownFields(&m.UnknownFields)
 }
 

@@ -45,7 +45,7 @@ func (c *directoryCluster) waitForLearnerOnHost7() hostID {
 	return learner
 }
 
-// Host 1 runs only group 2. It must not wait until the learner is a voter of group 1.
+// Host 1 runs only group 2, but pins group 1 too. It must not wait until the learner is a voter of group 1.
 func TestRemovalOfALearnerFromAllGroupsDoesNotWaitForMovesOnOtherHosts(t *testing.T) {
 	runManagedDeployment(t, 9, func(c *directoryCluster) {
 		c.createGroup(1, 2, 1, 2, 3)

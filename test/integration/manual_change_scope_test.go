@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -174,5 +175,51 @@ func TestUnfinalizedChangeOfAGroupThatWasNeverManagedNeedsOnlyItsMajority(t *tes
 		c.restartHosts(voters[:2]...)
 		time.Sleep(recoveryBound)
 		c.checkError(c.getGroup(voters[0], 1).RemoveMember(c.newContext(), voters[2]))
+	})
+}
+
+func TestGroupWithANewNonVoterIsStillRepaired(t *testing.T) {
+	runManagedDeployment(t, 5, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+		for _, id := range listHosts(3, 5) {
+			result := c.requestChange(id, "add-non-voter?groups=all&host=1&wait=true", http.StatusOK)
+			expectEqual(c.T, "the number of pinned groups", len(result.Pinned), 0)
+		}
+		c.stopHosts(5)
+		time.Sleep(recoveryBound)
+		c.checkError(c.hosts[1].ConfirmRepair(c.newContext()))
+		c.expectSettledVoters(3, 2, 3, 4)
+	})
+}
+
+func TestNewNonVoterIsPromotedOnlyByALaterPlacement(t *testing.T) {
+	runManagedDeployment(t, 5, func(c *directoryCluster) {
+		requested := termraft.Placement{Voters: listHosts(2, 4)}
+		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+		c.stopHosts(2) // so that the move is not planned
+		time.Sleep(2 * recoveryBound)
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, requested))
+		c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2))
+		c.startHosts(2)
+		c.expectSettledVoters(0, 3, 4, 5)
+
+		c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2))
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, requested))
+		c.expectSettledVoters(0, 2, 3, 4)
+	})
+}
+
+func TestDecommissionThatLacksOnlyARemovedHostNamesTheNextCommand(t *testing.T) {
+	runManagedDeployment(t, 4, func(c *directoryCluster) {
+		result := make(chan error, 1)
+		go func() { result <- c.hosts[3].DecommissionHost(c.newDecommissionContext(), 4) }()
+		c.waitWithin(recoveryBound, "a learner", func() bool { return len(c.getGroup(3, 1).Status().Members) == 4 })
+		c.checkError(c.getGroup(3, 1).RemoveMember(c.newContext(), 1))
+		time.Sleep(recoveryBound)
+		status, err := c.hosts[3].DescribePlacement(c.newContext())
+		expectTrue(c.T, err == nil && strings.Contains(fmt.Sprint(status.BlockedGroups), "removed by hand"),
+			"BlockedGroups is %v, and the error %v", status.BlockedGroups, err)
+		c.checkError(c.hosts[3].ManageGroup(c.newContext(), 1))
+		c.checkError(<-result)
 	})
 }
