@@ -7,7 +7,7 @@ commit.
 
 The survivor takes the silence of the lost hosts for their loss.
 
-## Why it is open
+## Why the fault model excludes it
 
 No host can tell these runs apart:
 
@@ -20,4 +20,5 @@ Host 1 has the same disk and the same command, and receives no message in either
 of host 1, in which they must serve. A longer wait only needs a longer partition. The part that can be told apart is fixed: [a lost
 host without an address](bug-lost-host-without-address.md).
 
-**Test.** `TestRecoveryDoesNotServeBesideLostHostsThatAreOnlyCutOff`, which is expected to fail.
+**Test.** `TestLostHostsOfARecoveryStopAndKeepTheirDataOnceTheyReachTheSurvivor` lets both sides commit, and checks what follows
+once they meet.

@@ -7,21 +7,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// See journal/bug-recovery-beside-cut-off-hosts.md.
-func TestRecoveryDoesNotServeBesideLostHostsThatAreOnlyCutOff(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 1 serves a read of group 1", func(t *testing.T) {
-		runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
-			c.stopHosts(1)
-			c.partitionHosts([]hostID{1}, []hostID{2, 3})
-			time.Sleep(3 * electionTimeout)
-			c.commitCommand(2, 1, "second")
-			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
-			c.startHosts(1)
-			c.expectNoAnswers(1, 1)
-		})
-	})
-}
-
 // See journal/bug-recovery-after-a-move-to-lost-hosts.md.
 func TestRecoveredGroupServesAfterAMoveToHostsThatAreLost(t *testing.T) {
 	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
