@@ -9,6 +9,7 @@ task had returned to the same worker. Commands now carry the lease clock that th
 | The attempt | The assignment's log index | A counter for each task starts again when its ID is reused |
 | The switch | A job command after finalization. Before it, `Apply` treats the new forms as malformed, as the previous release does | `RequireAppVersion` uses a number that belongs to the embedding program, and would not wait for finalization |
 | How the Go client learns the clock | From replies, or one read for all waiting commands of an idle group | Sending a guess commits a first burst twice. Extrapolating can pass the real clock, which keeps a duplicate valid for longer |
+| A finish of attempt 0 | The kind as a varint of two bytes, which the previous release reads as a plain finish | The first client omitted the attempt while its last reply showed no preconditions. Just after finalization, that finished a later assignment. A fresh read would only shorten the race |
 | HTTP | Query parameters, which the previous release ignores | It refuses unknown JSON fields, and a submit's body is the spec |
 
 The client may send a refused command again because all its earlier attempts shared one sequence number of a session.

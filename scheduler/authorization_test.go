@@ -60,7 +60,7 @@ func TestWorkerActsOnlyAsItself(t *testing.T) {
 		}
 		httpClient := http.Client{Transport: &http.Transport{TLSClientConfig: test.tls, DisableKeepAlives: true}}
 		for _, call := range [][3]string{
-			{"GET", "workers/" + test.worker}, {"PUT", "workers/" + test.worker},
+			{"GET", "workers/" + test.worker}, {"PUT", "workers/" + test.worker + "?lease_clock=0"},
 			{"POST", "workers/" + test.worker + "/renew"}, {"POST", "tasks/t/finish?lease_clock=0&attempt=0", `{"worker": "` + test.worker + `"}`},
 		} {
 			url := httpServer.URL + "/v1/groups/1/" + call[1]

@@ -23,7 +23,7 @@ type clientCall struct {
 func (c *clientCall) encodeRequest() (err error) {
 	c.encoded, err = encodeRequest(&c.request)
 	c.encoded.StartedAt = time.Now()
-	c.needsClock = c.encoded.Operation == remote.OperationPropose && CommandKind(c.encoded.Data[0]).acceptsLeaseClock()
+	c.needsClock = c.encoded.Operation == remote.OperationPropose && decodeKind(c.encoded.Data).acceptsLeaseClock()
 	if limit := MaxCommandBytes - maxLeaseClockBytes; c.needsClock && len(c.encoded.Data) > limit {
 		return fmt.Errorf("%w: the command has %d bytes, expected at most %d", termraft.ErrTooLarge, len(c.encoded.Data), limit)
 	}

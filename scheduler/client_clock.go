@@ -138,14 +138,10 @@ func (c *clockCache) resumeWaiters(id termraft.GroupID, err error, hasTimedOut b
 	c.mutex.Unlock()
 }
 
-// addToCommand returns data, a valid command, with the preconditions that the group can check.
+// addToCommand returns data, a valid command, with the lease clock if the group can check it.
 func (c leaseClock) addToCommand(data []byte) []byte {
 	if c.isEnforced {
 		return append(appendLeaseClock(make([]byte, 0, maxLeaseClockBytes+len(data)), c.value), data...)
-	}
-	// Every attempt is 0 before EnablePreconditions.
-	if command, _ := DecodeCommand(data); command.HasAttempt && command.Attempt == 0 {
-		return AppendFinishTask(nil, string(command.Task), string(command.Worker))
 	}
 	return data
 }

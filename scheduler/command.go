@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/lorimer-scheduling/termraft/remote"
@@ -52,6 +53,7 @@ type Command struct {
 	// isUnconditional marks a RegisterWorker from an older log, which has no renewalIndex and replaces any capacity.
 	isUnconditional bool
 	hasLeaseClock   bool
+	hasAttemptField bool
 	renewalIndex    uint64 // RegisterWorker: the worker's renewal index at which Capacity may replace another
 	clock           uint64 // AdvanceLeaseClock, or a command with hasLeaseClock
 	items           []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
@@ -83,6 +85,9 @@ func AppendSubmitTask(buffer []byte, task string, spec []byte) []byte {
 // AppendFinishAttempt appends a command that finishes task if it is assigned to worker, and attempt is still its
 // [Task].Attempt.
 func AppendFinishAttempt(buffer []byte, task, worker string, attempt uint64) []byte {
+	if attempt == 0 {
+		return appendField(appendField(append(buffer, zeroAttemptKind...), task), worker)
+	}
 	return appendNumbers(AppendFinishTask(buffer, task, worker), attempt)
 }
 
@@ -128,7 +133,8 @@ func DecodeCommand(data []byte) (Command, error) {
 		err = validateID("task", command.Task)
 	case FinishTask:
 		command.Task, command.Worker = reader.readField(), reader.readField()
-		if command.HasAttempt = len(reader.rest) > 0; command.HasAttempt {
+		command.HasAttempt = len(reader.rest) > 0 || bytes.HasPrefix(TrimLeaseClock(data), zeroAttemptKind)
+		if command.hasAttemptField = len(reader.rest) > 0; command.hasAttemptField {
 			command.Attempt = reader.readNumber()
 		}
 		if err = validateID("task", command.Task); err == nil {

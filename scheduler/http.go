@@ -142,7 +142,7 @@ func (c *httpCall) finishTask() error {
 		return err
 	}
 	if !isEnforced {
-		return c.proposeCommand(AppendFinishTask(nil, c.task, body.Worker))
+		attempt = 0
 	}
 	return c.proposeCommand(AppendFinishAttempt(prefix, c.task, body.Worker, attempt))
 }

@@ -32,12 +32,17 @@ type lateCopyFixture struct {
 	dialCount atomic.Int64
 }
 
-func newLateCopyFixture(t *testing.T) *lateCopyFixture {
+func newLateCopyFixture(t *testing.T) *lateCopyFixture { return newFixtureWithLog(t, enableCommand) }
+
+// newFixtureWithLog commits commands before the client's first call.
+func newFixtureWithLog(t *testing.T, commands ...[]byte) *lateCopyFixture {
 	f := &lateCopyFixture{t: t, network: memnet.New(), Cluster: termrafttest.NewCluster(t,
 		termrafttest.Config[*StateMachine]{HostCount: 1, NewStateMachine: NewStateMachine})}
 	f.WaitForLeader(testGroup)
 	f.state = f.GetStateMachine(1, testGroup)
-	f.Propose(testGroup, enableCommand)
+	for _, command := range commands {
+		f.Propose(testGroup, command)
+	}
 	service, err := NewService(f.GetHost(1), Options{})
 	checkError(t, err)
 	service.shards[testGroup] = &Shard{Group: f.GetGroup(1, testGroup), State: f.state}

@@ -8,6 +8,13 @@ import "fmt"
 // maxLeaseClockBytes is the largest size of the prefix that appendLeaseClock writes.
 const maxLeaseClockBytes = 1 + 10
 
+// zeroAttemptKind is FinishTask as a varint of two bytes, and stands for the attempt 0. A release without attempts decodes
+// it as a plain finish, which has the same result while every attempt is 0. So the command is valid before
+// EnablePreconditions, and is still checked if it commits after that entry.
+var zeroAttemptKind = []byte{byte(FinishTask) | 0x80, 0}
+
+func decodeKind(data []byte) CommandKind { return readBounded[CommandKind](&fieldReader{rest: data}) }
+
 // acceptsLeaseClock reports whether a late duplicate of this kind of command could revive a worker or a task.
 func (k CommandKind) acceptsLeaseClock() bool {
 	return k == RegisterWorker || k == SubmitTask || k == FinishTask
@@ -32,7 +39,7 @@ func TrimLeaseClock(data []byte) []byte {
 // after more ticks than that. A clock from the future is refused too, because it would stay valid for longer.
 func (s *state) checkLeaseClock(command *Command) Code {
 	switch {
-	case !s.hasPreconditions && (command.hasLeaseClock || command.HasAttempt):
+	case !s.hasPreconditions && (command.hasLeaseClock || command.hasAttemptField):
 		return CodeMalformed
 	case command.hasLeaseClock && (command.clock > s.clock || s.haveLeasesElapsed(command.clock, 1)):
 		return CodeStaleLeaseClock
@@ -56,7 +63,7 @@ func (m *StateMachine) hasPreconditions() bool { return m.getEncodedClock() != n
 
 // requireLeaseClock refuses a valid command that is sent without a session, unless a late duplicate of it is harmless.
 func requireLeaseClock(data []byte) error {
-	if kind := readBounded[CommandKind](&fieldReader{rest: data}); kind.acceptsLeaseClock() {
+	if kind := decodeKind(data); kind.acceptsLeaseClock() {
 		return fmt.Errorf("%w: command kind %d needs a session or a lease clock: upgrade the client", ErrInvalidRequest, kind)
 	}
 	return nil

@@ -59,7 +59,9 @@ func TestGroupKeepsTheEarlierRulesUntilPreconditionsAreEnabled(t *testing.T) {
 	r.expectCode(AppendRegisterWorker(nil, "w", 1), CodeOK)
 	r.expectCode(AppendSubmitTask(nil, "t", nil), CodeOK)
 	r.assignTasks()
-	r.expectCode(AppendFinishAttempt(nil, "t", "w", 0), CodeMalformed)
+	r.expectCode(AppendFinishAttempt(nil, "t", "w", 1), CodeMalformed)
+	r.expectCode(appendNumbers(AppendFinishTask(nil, "t", "w"), 0), CodeMalformed)
+	r.expectCode(AppendFinishAttempt(nil, "t", "other", 0), CodeTaskNotAssigned)
 	const expected = "\x05\x00\x00\x00\x00\x00\x00\x01\x00" + "\x07\x00\x00\x00\x01w\x00\x01\x02\x00\x01" +
 		"\x08\x00\x00\x00\x01t\x01w\x02\x02\x00\x00" + "\x03\x00\x00\x00\x00\x00\x03"
 	if snapshot := encodeView(t, takeSnapshot(t, r.StateMachine)); string(snapshot) != expected {
@@ -134,6 +136,22 @@ func TestCommandWithoutALeaseClockNeedsASession(t *testing.T) {
 			if response := f.client.remote.Do(t.Context(), request); !errors.Is(response.Err, expected) || response.Value.Code != 0 {
 				t.Errorf("operation %d gave %+v, expected the error %v", operation, response.Reply, expected)
 			}
+		}
+	})
+}
+
+// The client's latest reply is from before EnablePreconditions.
+func TestFinishOfAttemptZeroIsRefusedAfterAReassignment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixtureWithLog(t, AppendSubmitTask(nil, "t", nil))
+		f.assignTask()
+		f.Propose(testGroup, enableCommand)
+		worker, _ := f.state.GetWorker("w")
+		f.Propose(testGroup, appendNumbers(appendField(appendJobHeader(nil, ExpireWorkers, 1), "w"), worker.RenewalIndex))
+		f.assignTask()
+		if err := f.client.FinishAttempt(t.Context(), testGroup, "t", "w", worker.Attempts[0]); !errors.Is(err, ErrTaskNotAssigned) {
+			task, _ := f.state.GetTask("t")
+			t.Errorf("the error is %v and the task %+v, expected ErrTaskNotAssigned", err, task)
 		}
 	})
 }

@@ -295,8 +295,11 @@ func FuzzDecoders(f *testing.F) {
 		if _, err := DecodeCommand(data); (err != nil) != (r.applyCommand(data) == CodeMalformed) {
 			t.Fatalf("Apply and DecodeCommand (%v) disagree on %q", err, data)
 		}
-		for _, operation := range []Operation{OperationGetWorker, OperationGetTask} {
-			reply := decodeReply(&remote.Reply{Value: remote.Value{Data: data}}, &Request{Operation: operation}, []byte{extendedQueryFlag})
+		for _, operation := range []Operation{
+			OperationGetWorker, OperationGetTask, OperationGetWorker | extendedQueryFlag, OperationGetTask | extendedQueryFlag,
+		} {
+			query := []byte{byte(operation)}
+			reply := decodeReply(&remote.Reply{Value: remote.Value{Data: data}}, &Request{Operation: getOperation(query)}, query)
 			if (reply.Err == nil) == (reply.Code == CodeNone) {
 				t.Fatalf("reply %+v has both or neither of Err and Code", reply)
 			}

@@ -40,10 +40,7 @@ func GetCommandAttempt(command *scheduler.Command) (attempt uint64, exists bool)
 	return command.Attempt, command.HasAttempt
 }
 
-// AppendFinish appends a command that finishes task in attempt, or in any if that is 0.
+// AppendFinish appends a command that finishes task in attempt.
 func AppendFinish(buffer []byte, task, worker string, attempt uint64) []byte {
-	if attempt == 0 {
-		return scheduler.AppendFinishTask(buffer, task, worker)
-	}
 	return scheduler.AppendFinishAttempt(buffer, task, worker, attempt)
 }
