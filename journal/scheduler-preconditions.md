@@ -27,5 +27,14 @@ Microseconds for each request, in three alternating runs. Three hosts ran in one
 | Go client, burst of 40,000 submits | 5.1 to 6.5 | 5.6 to 8.9 |
 | Go client, burst of 100,000 renewals | 1.9 to 2.2 | 2.7 to 4.0 |
 
-Bursts were slower in every pair of runs, and have not been profiled. Each call now allocates a `clientCall`, and each reply takes the
-mutex of the client's clocks.
+A profile of `BenchmarkPipelinedRenewal` showed a `clientCall` on the heap and two further `time.Now` calls for each renewal. A renewal
+now needs one of those calls and no such allocation. Three alternating runs of 1.5 million, on an overloaded machine:
+
+| Version | CPU seconds of the process | Microseconds for each request | Bytes and allocations |
+|---|---|---|---|
+| Without preconditions | 13.3 to 13.9 | 4.1 to 4.9 | 641 to 693 in 4 |
+| With a `clientCall` | 14.6 to 15.1 | 4.5 to 5.4 | 875 to 944 in 6 |
+| Without it | 14.0 to 15.3 | 4.1 to 6.0 | 680 to 801 in 5 |
+
+Two runs were faster and one slower, so only the gain in allocations is certain. Each reply still carries the clock, which the client
+stores under a mutex. Submits are unchanged.

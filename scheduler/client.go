@@ -138,12 +138,23 @@ func (c *Client) Close() error { return c.remote.Close() }
 // Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
 // for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
 func (c *Client) Send(request Request, done func(Response)) {
-	call := &clientCall{client: c, request: request}
-	if err := call.encodeRequest(); err != nil {
+	call := clientCall{client: c, request: request}
+	switch err := call.encodeRequest(); {
+	case err != nil:
 		done(call.newRefusal(err))
-		return
+	case call.isRenewal():
+		c.sendRenewal(&call.encoded, done)
+	default:
+		new(call).sendAsync(done)
 	}
-	call.sendAsync(done)
+}
+
+// GetClockWaiterCount returns the number of commands that wait for a read of their group's lease clock, for export as a
+// gauge. It is at most ClientConfig.MaxInFlight.
+func (c *Client) GetClockWaiterCount() int {
+	c.clocks.mutex.Lock()
+	defer c.clocks.mutex.Unlock()
+	return c.clocks.waiterCount
 }
 
 // Do sends request and waits for its final result, or until ctx is done.
@@ -199,7 +210,9 @@ func (c *Client) FinishAttempt(ctx context.Context, group termraft.GroupID, task
 	return c.proposeCommand(ctx, group, AppendFinishAttempt(nil, task, worker, attempt))
 }
 
-// FinishTask finishes task if it is assigned to worker, in any attempt. Workers use [Client.FinishAttempt].
+// FinishTask finishes task if it is assigned to worker, in any attempt.
+//
+// Deprecated: It can finish a later assignment than the one that worker ran. Use [Client.FinishAttempt].
 func (c *Client) FinishTask(ctx context.Context, group termraft.GroupID, task, worker string) error {
 	return c.proposeCommand(ctx, group, AppendFinishTask(nil, task, worker))
 }

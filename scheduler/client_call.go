@@ -22,12 +22,27 @@ type clientCall struct {
 
 func (c *clientCall) encodeRequest() (err error) {
 	c.encoded, err = encodeRequest(&c.request)
-	c.encoded.StartedAt = time.Now()
+	if !c.isRenewal() {
+		c.encoded.StartedAt = time.Now()
+	}
 	c.needsClock = c.encoded.Operation == remote.OperationPropose && decodeKind(c.encoded.Data).acceptsLeaseClock()
 	if limit := MaxCommandBytes - maxLeaseClockBytes; c.needsClock && len(c.encoded.Data) > limit {
 		return fmt.Errorf("%w: the command has %d bytes, expected at most %d", termraft.ErrTooLarge, len(c.encoded.Data), limit)
 	}
 	return err
+}
+
+func (c *clientCall) isRenewal() bool {
+	return c.encoded.Operation == remote.OperationProposeIdempotent
+}
+
+// sendRenewal keeps no clientCall on the heap, because the first response to a renewal is final.
+func (c *Client) sendRenewal(request *remote.Request, done func(Response)) {
+	c.remote.Send(*request, func(encoded remote.Response) {
+		call := clientCall{client: c, request: decodeRequest(&encoded.Request)}
+		response, _ := call.handleResponse(&encoded)
+		done(response)
+	})
 }
 
 func (c *clientCall) sendAsync(done func(Response)) {

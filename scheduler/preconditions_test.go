@@ -2,14 +2,17 @@ package scheduler
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/remote"
 )
 
@@ -152,6 +155,27 @@ func TestFinishOfAttemptZeroIsRefusedAfterAReassignment(t *testing.T) {
 		if err := f.client.FinishAttempt(t.Context(), testGroup, "t", "w", worker.Attempts[0]); !errors.Is(err, ErrTaskNotAssigned) {
 			task, _ := f.state.GetTask("t")
 			t.Errorf("the error is %v and the task %+v, expected ErrTaskNotAssigned", err, task)
+		}
+	})
+}
+
+func TestCommandsThatWaitForALeaseClockAreCountedAndLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxInFlight = 3
+		client := newTestClient(t, ClientConfig{
+			Seeds: []string{memoryServerAddress}, MaxInFlight: maxInFlight,
+			Dial: func(context.Context, termraft.HostID, string) (net.Conn, error) { return nil, net.ErrClosed },
+		})
+		errs := make(chan error, maxInFlight+1)
+		for range cap(errs) {
+			client.Send(Request{Group: testGroup, Command: AppendSubmitTask(nil, "t", nil)}, func(r Response) { errs <- r.Err })
+		}
+		if err, count := <-errs, client.GetClockWaiterCount(); !errors.Is(err, termraft.ErrOverloaded) || count != maxInFlight {
+			t.Errorf("the error is %v with %d waiters, expected ErrOverloaded with %d", err, count, maxInFlight)
+		}
+		time.Sleep(2 * defaultRetryTimeout)
+		if count := client.GetClockWaiterCount(); count != 0 || len(errs) != maxInFlight {
+			t.Errorf("%d commands wait and %d have ended, expected 0 and %d", count, len(errs), maxInFlight)
 		}
 	})
 }
