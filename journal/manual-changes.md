@@ -31,6 +31,8 @@ waits until the record has it. The existing comparison of `PlacementVersion` the
 - Until the finalization, a host that was upgraded during an outage of the catalog cannot tell whether a group is managed, and refuses.
 - A host of the previous release records a placement without the voters. If no answering voter learns of it before the catalog fails, a change
   succeeds, and is undone. No host can tell that from a group that was never managed, whose changes must work. The finalization ends this.
+  `test/upgrade` has it as an expected failure. Storing a deferred pin before each such change was rejected on paper: if the change fails, a
+  voter that returns later voids a placement that has succeeded.
 - The code that delivers the previous release's deferred pins stays, in `legacy_pin.go`.
 
 ## Related wrong answers

@@ -13,6 +13,8 @@ type pinHistory struct {
 	// placementCount counts the calls in progress, and placementEndedAt is when the last one ended.
 	placementCount   int
 	placementEndedAt time.Duration
+	// hasChangeWithoutPin says that the operator has submitted a change before the finalization, which looks like a move.
+	hasChangeWithoutPin bool
 }
 
 // checkPin checks that next keeps the last manual change of previous, and begins no move unless a placement has followed it.
@@ -27,7 +29,8 @@ func (w *world) checkPin(g *groupRecord, previous, next *wire.Membership) {
 		}
 		pins.appendedAt[next.PinnedAt] = w.now
 	case pins.placementCount == 0 && pins.placementEndedAt < pins.appendedAt[next.PinnedAt] && !w.settings.hasOnlyPlannedChanges:
-		if move := findBegunMove(g, previous, next); move.Add|move.Remove != 0 {
+		move := findBegunMove(g, previous, next)
+		if move.Add|move.Remove != 0 && (!pins.hasChangeWithoutPin || g.hasRecordedMove(previous, move)) {
 			w.fail("placement", "group %d begins %+v, although no placement has followed the manual change of %+v", g.id, move, *previous)
 		}
 	}

@@ -65,13 +65,17 @@ func findBegunMove(g *groupRecord, previous, next *wire.Membership) placement.Mo
 	return expected
 }
 
+func (g *groupRecord) hasRecordedMove(previous *wire.Membership, expected placement.Move) bool {
+	return slices.ContainsFunc(g.moves, func(move catalog.RecordedMove) bool {
+		return move.Index == previous.Position.Index && move.Add == expected.Add && move.Remove == expected.Remove
+	})
+}
+
 // checkPlannedChange checks that next only finishes an earlier change, or begins a move that the catalog has recorded
 // for exactly the membership previous.
 func (w *world) checkPlannedChange(g *groupRecord, previous, next *wire.Membership) {
 	expected := findBegunMove(g, previous, next)
-	isRecorded := slices.ContainsFunc(g.moves, func(move catalog.RecordedMove) bool {
-		return move.Index == previous.Position.Index && move.Add == expected.Add && move.Remove == expected.Remove
-	})
+	isRecorded := g.hasRecordedMove(previous, expected)
 	if !isRecorded && expected.Add|expected.Remove != 0 {
 		w.fail("placement", "group %d begins %+v, which is not recorded for %+v", g.id, expected, *previous)
 	}

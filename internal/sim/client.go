@@ -156,8 +156,10 @@ func (r *replica) proposeBatch(fence uint64, count int) []*call {
 }
 
 func (r *replica) changeMembership(change wire.MembershipChange, fence uint64) *call {
-	change.IsManual = change.Kind != wire.ChangePromote && r.record.id != wire.CatalogGroup &&
-		r.process.runner.registry.IsProtocol6Finalized()
+	if change.Kind != wire.ChangePromote && r.record.id != wire.CatalogGroup {
+		change.IsManual = r.process.runner.registry.IsProtocol6Finalized()
+		r.record.pins.hasChangeWithoutPin = r.record.pins.hasChangeWithoutPin || !change.IsManual
+	}
 	c := r.newCall(request.KindPropose)
 	c.request.EntryKind, c.request.Data, c.request.Fence = wire.EntryMembership, change.AppendTo(nil), fence
 	return r.submit(c)

@@ -241,11 +241,7 @@ func injectMembershipChange(r *replica, _ time.Duration) {
 	if change.Kind == wire.ChangeAdd && w.drawChance(0.5) {
 		change.Replaces = pick(w.random, w.hosts...).id
 	}
-	fence := pick(w.random, 0, r.servingTerm)
-	// Package termraft refuses a change of a managed group until the finalization.
-	if r.process.runner.registry.IsProtocol6Finalized() || !w.settings.isManaged {
-		r.changeMembership(change, fence)
-	}
+	r.changeMembership(change, pick(w.random, 0, r.servingTerm))
 }
 
 func injectGroupRestart(r *replica, duration time.Duration) {
