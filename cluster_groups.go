@@ -28,14 +28,31 @@ type GroupLocation struct {
 // If the call ends after it has sent its request, the error wraps [ErrOutcomeUnknown]. The request stays in the catalog
 // until it is fulfilled, replaced or destroyed, so a retry may fail with [ErrGroupExists]. [Host.LocateGroup] then says
 // where the group is.
+//
+// After [Host.ForceDestroyGroup], the earlier group may still serve on hosts of which the catalog has not heard. So the
+// call first waits until every host has answered, other than the lost and decommissioned ones. It fails if a majority of
+// the earlier voters is silent, and is not among the new ones.
 func (h *Host) CreateGroup(ctx context.Context, id GroupID, placement Placement) error {
+	return h.CreateGroupWithOptions(ctx, id, placement, GroupCreationOptions{})
+}
+
+// GroupCreationOptions configures [Host.CreateGroupWithOptions].
+type GroupCreationOptions struct {
+	// SkippedHosts lists silent hosts for which this call does not wait after [Host.ForceDestroyGroup]. They stay in the
+	// cluster. The caller asserts that the destroyed group has not moved to them; otherwise two groups can serve.
+	SkippedHosts []HostID
+}
+
+// CreateGroupWithOptions is [Host.CreateGroup] with options.
+func (h *Host) CreateGroupWithOptions(ctx context.Context, id GroupID, placement Placement, options GroupCreationOptions) error {
 	voters, err := h.checkPlacement(ctx, id, placement)
 	if err == nil {
+		skippedHosts := convertIDs[wire.HostID](options.SkippedHosts)
 		_, err = h.callAgent(ctx, func(a *catalog.Agent) *catalog.Call {
 			if placement.VoterCount > 0 {
-				return a.CreateManagedGroup(wire.GroupID(id), placement.VoterCount)
+				return a.CreateManagedGroup(wire.GroupID(id), placement.VoterCount, skippedHosts...)
 			}
-			return a.CreateGroup(wire.GroupID(id), voters)
+			return a.CreateGroup(wire.GroupID(id), voters, skippedHosts...)
 		})
 	}
 	return wrapError(err, "create group %d", id)

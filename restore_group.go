@@ -24,6 +24,8 @@ type GroupRestoreOptions struct {
 	TrustClock bool
 	// AllowOtherCluster accepts a backup of another cluster, such as the one before a restore or an earlier initialization.
 	AllowOtherCluster bool
+	// SkippedHosts is that of [GroupCreationOptions].
+	SkippedHosts []HostID
 }
 
 // RestoreGroup creates group id in this running cluster from a result of [Host.Backup]. The id must be new or destroyed;
@@ -32,9 +34,9 @@ type GroupRestoreOptions struct {
 // again. A replica of an earlier one never joins it. A group that was managed is managed again, with as many
 // voters as Voters lists, if that is set. A backup of another cluster fails with [ErrInvalidChange], unless AllowOtherCluster is set.
 //
-// All voters must run, and start the group as for [Host.CreateGroup]. After [Host.ForceDestroyGroup], the call refuses to
-// leave out a majority of the old voters, unless they were declared lost. It returns once a majority has stored the backup
-// and this host has applied it. Only ctx bounds it.
+// All voters must run, and start the group as for [Host.CreateGroup]. After [Host.ForceDestroyGroup], the call waits for
+// every host as that one does, and refuses to leave out a majority of the old voters, unless they were declared lost. It
+// returns once a majority has stored the backup and this host has applied it. Only ctx bounds it.
 //
 // After [ErrOutcomeUnknown] or a crash, repeat the call on the same host with the same voters. It then finishes the
 // restore, or fails with ErrGroupExists if the first call has stored the backup.
@@ -62,7 +64,8 @@ func (h *Host) RestoreGroup(
 		return BackupGroup{}, err
 	}
 	isKept := func(host wire.HostID) bool { return len(options.Voters) == 0 && h.findAddress(ctx, HostID(host)) }
-	return group, h.core.RestoreGroup(ctx, staged, convertIDs[wire.HostID](group.Voters), isKept, options.UsedTerm)
+	voters, skippedHosts := convertIDs[wire.HostID](group.Voters), convertIDs[wire.HostID](options.SkippedHosts)
+	return group, h.core.RestoreGroup(ctx, staged, voters, skippedHosts, isKept, options.UsedTerm)
 }
 
 func (h *Host) checkRestoredVoters(ctx context.Context, voters []HostID) error {

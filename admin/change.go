@@ -61,7 +61,7 @@ var parametersByAction = map[Action][]string{
 	ActionUndrain:        {},
 
 	ActionInitCluster:       {},
-	ActionCreateGroup:       {"group", "voters", "voter_count"},
+	ActionCreateGroup:       {"group", "voters", "voter_count", "skip_hosts"},
 	ActionDestroyGroup:      {"group", "force"},
 	ActionDeclareHostLost:   {"host"},
 	ActionDecommissionHost:  {"host"},
@@ -87,6 +87,7 @@ type change struct {
 	placement         termraft.Placement
 	host, replacement termraft.HostID
 	lostHosts         []termraft.HostID
+	skippedHosts      []termraft.HostID
 	address           string
 	shouldWait, force bool
 	finalizesUpgrade  bool
@@ -109,9 +110,7 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	if c.force && c.isAllGroups {
 		p.rejectValue("groups", "group ids, because force is true")
 	}
-	if p.getString("lost") != "" {
-		c.lostHosts = p.getHosts("lost")
-	}
+	c.lostHosts, c.skippedHosts = p.getOptionalHosts("lost"), p.getOptionalHosts("skip_hosts")
 	if slices.Contains(names, "host") {
 		c.host = p.getRequiredHost("host")
 	}

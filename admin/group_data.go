@@ -35,14 +35,13 @@ func (h *handler) serveGroupRestore(writer http.ResponseWriter, request *http.Re
 	withoutBody := request.Clone(request.Context())
 	withoutBody.Body = http.NoBody
 	withoutBody.ContentLength = 0
-	p := parseParameters(withoutBody, "group", "voters", "last_index", "used_term", "trust_clock", "allow_other_cluster", "timeout")
+	p := parseParameters(withoutBody, "group", "voters", "last_index", "used_term", "trust_clock", "allow_other_cluster",
+		"skip_hosts", "timeout")
 	id := p.getRequiredGroup()
 	options := termraft.GroupRestoreOptions{LastIndex: p.getUint("last_index", 0), UsedTerm: p.getUint("used_term", 0)}
 	options.TrustClock = p.getBool("trust_clock")
 	options.AllowOtherCluster = p.getBool("allow_other_cluster")
-	if p.getString("voters") != "" {
-		options.Voters = p.getVoters()
-	}
+	options.Voters, options.SkippedHosts = p.getOptionalHosts("voters"), p.getOptionalHosts("skip_hosts")
 	timeout := p.getTimeout(time.Hour)
 	if p.err != nil {
 		return p.err

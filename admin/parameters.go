@@ -102,6 +102,13 @@ func (p *parameters) getRequiredGroup() termraft.GroupID {
 
 func (p *parameters) getVoters() []termraft.HostID { return p.getHosts("voters") }
 
+func (p *parameters) getOptionalHosts(name string) []termraft.HostID {
+	if p.getString(name) == "" {
+		return nil
+	}
+	return p.getHosts(name)
+}
+
 func (p *parameters) getHosts(name string) []termraft.HostID {
 	ids, err := input.ParseDecimalList[termraft.HostID](p.getString(name))
 	if err != nil || slices.Contains(ids, 0) {

@@ -94,7 +94,7 @@ func createGroup(ctx context.Context, host *termraft.Host, c *change) error {
 			return err
 		}
 	}
-	return host.CreateGroup(ctx, c.group, c.placement)
+	return host.CreateGroupWithOptions(ctx, c.group, c.placement, termraft.GroupCreationOptions{SkippedHosts: c.skippedHosts})
 }
 
 // selectLocations returns those of locations that the parameter "groups" names.

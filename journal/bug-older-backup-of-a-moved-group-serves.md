@@ -14,13 +14,21 @@ its backups, which counts if the asker has it as a member. A request reveals a c
 
 A host without a log, and outside the membership, is no evidence: it may lack the file with that group's latest backup.
 
-**Cost.** A restored group's first election waits one election timeout if one of those hosts is down.
+At first a silent host got one election timeout. We had argued that dead hosts and late hosts with a newer backup look the same, and
+that the group must serve beside dead ones. It need not: a restore already waits for its voters. Now the comparison lasts until every
+host of the backups, of `Peers` and of the catalog has answered once or is excluded. The answers outlast restarts.
 
-**Test.** `TestOlderBackupOfAMovedGroupDoesNotServe`.
+Removing only the timeout was not enough:
 
-## What remains
+| Problem | Change |
+|---|---|
+| A replica that catches up after `recover` or `restore-group` has the same jump in its term, and would wait for unrelated hosts | The registry stores that the directory was restored |
+| `declare-lost` needs the catalog, which did not form without most hosts | [The call makes its host found it](bug-restore-onto-a-minority-of-peers.md) |
+| The catalog did not know a host that only the backup names | A restored host names it |
+| The status showed no cause for a replica with a log | It lists the awaited hosts |
 
-All voters of the older backup have that one, and they reach no host with the newer one before their first election. Two runs: (a) the
-other hosts are dead; (b) they have a newer backup, and start later. The voters have the same bytes and packets in both, and in (a)
-they must serve. Halting them later would give up writes that no backup has.
-`TestOlderBackupDoesNotServeBeforeTheHostsWithTheNewerOneStart` is expected to fail.
+The tests that timed out all left a host of `Peers` or of the backup off, or ran it for a millisecond, and expected service.
+
+**Cost.** A restore waits for all hosts, and each restored voter's host connects once to every other host.
+
+**Tests.** Those in `test/integration/restore_moved_group_test.go`.

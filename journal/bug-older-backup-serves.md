@@ -12,7 +12,6 @@ Different backups give different lineages, and nothing compared them before two 
 A restored voter asks the other voters for their lineages before its first campaign. It stores a conflict, and halts in every later
 run. One incarnation for each backup was rejected: it would stop the equal groups too, and hosts may get different sets of files.
 
-**Cost.** One more round trip before a restored group's first election. A voter that has run once, and has stopped before it was asked,
-gets one election timeout and is then not compared.
+**Cost.** One more round trip before a restored group's first election. [A later change](bug-older-backup-of-a-moved-group-serves.md) extends the comparison to every host.
 
 **Test.** `TestMajorityWithTheOlderBackupDoesNotServe`.

@@ -4,4 +4,7 @@
 - **Symptom.** Three of seven hosts were restored with `--voters`, and started with their usual `--peers`. No catalog formed, so the
   `hosts declare-lost` of the runbook timed out.
 - **Cause.** A host in a minority of the hosts that it knows founds no catalog, so that a partition causes no second one.
-- **Change.** Only the runbook, which now says to list the kept hosts in `--peers`. The tester checked that on real processes.
+- **First change.** Only the runbook, which said to list the kept hosts in `--peers`.
+- **Fix.** Restored groups now wait for every host, so the command has to work. A restored host on which `DeclareHostLost` is waiting
+  founds the catalog even in a minority. A second catalog is safe, and only costs a second fill.
+- **Test.** `TestRestoredGroupServesOnceTheSilentHostsAreDeclaredLost`.

@@ -60,28 +60,45 @@ func parseGroupID(text string) (termraft.GroupID, error) {
 
 func newCreateGroupCommand(flags *adminFlags) *cobra.Command {
 	var placement placementFlags
+	var skippedHosts []termraft.HostID
 	command := &cobra.Command{
 		Use:   "create GROUP_ID... (--voter-count N | --voters HOST_ID,...)",
 		Short: "Create empty groups",
 		Long: `Create empty groups in turn, and wait until each of their voters has stored a replica. An ID must be
 new, or that of a destroyed group. The first failure ends the command. A request that times out stays
 in the catalog until it is fulfilled, replaced by another one, or destroyed.
+After "groups destroy --force", every host must answer first.
 
 ` + clusterExitCodes,
 		Example: "  termraft groups create 301 302 303 --voter-count 3\n  termraft groups create 304 --voters 1,2,3",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return runCreateGroups(command, flags, &placement, arguments)
+			return runCreateGroups(command, flags, &placement, skippedHosts, arguments)
 		},
 	}
 	placement.addVoterCountFlag(command)
 	placement.addVotersFlag(command)
+	addSkipHostsFlag(command, &skippedHosts)
 	command.MarkFlagsOneRequired("voter-count", "voters")
 	command.MarkFlagsMutuallyExclusive("voter-count", "voters")
 	return command
 }
 
-func runCreateGroups(command *cobra.Command, flags *adminFlags, placement *placementFlags, idTexts []string) (err error) {
+func addSkipHostsFlag(command *cobra.Command, hosts *[]termraft.HostID) {
+	command.Flags().Var(newDecimalListValue(hosts), "skip-hosts",
+		"`IDs` of silent hosts not to wait for, because the group has certainly not moved to them")
+}
+
+// addSkipHostsParameter omits an empty list, because a host of an earlier release refuses the parameter.
+func addSkipHostsParameter(parameters url.Values, hosts []termraft.HostID) {
+	if len(hosts) > 0 {
+		parameters.Set("skip_hosts", joinValues(hosts, ","))
+	}
+}
+
+func runCreateGroups(
+	command *cobra.Command, flags *adminFlags, placement *placementFlags, skippedHosts []termraft.HostID, idTexts []string,
+) (err error) {
 	ids := make([]termraft.GroupID, len(idTexts))
 	for i, text := range idTexts {
 		if ids[i], err = parseGroupID(text); err != nil {
@@ -94,6 +111,7 @@ func runCreateGroups(command *cobra.Command, flags *adminFlags, placement *place
 			parameters: placement.formatParameters(command),
 		}
 		change.parameters.Set("group", fmt.Sprint(id))
+		addSkipHostsParameter(change.parameters, skippedHosts)
 		if err = change.execute(command); err != nil {
 			return err
 		}

@@ -174,11 +174,12 @@ func TestAdoptAndInspectCommands(t *testing.T) {
 	require.NoError(t, os.Remove(segments[0]))
 	runOfflineCommand(t, exitNeedsAttention, "is missing", "inspect", c.getDataFlag(1))
 	runOfflineCommand(t, exitNeedsAttention, "damaged", "adopt", "--confirm", c.getDataFlag(1))
-	runOfflineCommand(t, exitFailure, "first start the host", "accept-loss", c.getDataFlag(1))
+	runOfflineCommand(t, exitFailure, "first start the host", "accept-loss", "--confirm", c.getDataFlag(1))
 	c.directory = original
-	runOfflineCommand(t, exitFailure, "group 7 has entries", "accept-loss", c.getDataFlag(1), "--tombstones=7")
-	runOfflineCommand(t, exitFailure, "group 301 is not stored", "accept-loss", c.getDataFlag(1), "--tombstones=301")
-	runOfflineCommand(t, 0, "may form groups again", "accept-loss", c.getDataFlag(1))
+	runOfflineCommand(t, exitFailure, "group 7 has entries", "accept-loss", "--confirm", c.getDataFlag(1), "--tombstones=7")
+	runOfflineCommand(t, exitFailure, "group 301 is not stored", "accept-loss", "--confirm", c.getDataFlag(1), "--tombstones=301")
+	runOfflineCommand(t, exitNeedsAttention, "nothing was changed; add --confirm", "accept-loss", c.getDataFlag(1))
+	runOfflineCommand(t, 0, "may form groups again", "accept-loss", "--confirm", c.getDataFlag(1))
 }
 
 // takeSchedulerBackup runs the scheduler's groups of a stopped single host in this process, and backs them up.

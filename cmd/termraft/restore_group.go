@@ -26,6 +26,7 @@ func newRestoreGroupCommand() *cobra.Command {
 
 The ID must be new, or that of a destroyed group, so the command never replaces data. The host must be
 one of the voters, and all voters must run. The group gets higher terms than any earlier one with its ID.
+After "groups destroy --force", every host must answer first.
 After an interruption, repeat the command with the same --address and --voters.
 
 ` + clusterExitCodes,
@@ -41,6 +42,7 @@ After an interruption, repeat the command with the same --address and --voters.
 	flags.Var(newDecimalListValue(&f.Voters), "voters", "host `IDs` of the voters, instead of the backup's")
 	flags.Var(newDecimalValue(&f.LastIndex, 0), "last-index", "drop the backup's entries after this `index`")
 	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup of another cluster")
+	addSkipHostsFlag(command, &f.SkippedHosts)
 	addTermBoundFlags(command, &f.UsedTerm, &f.TrustClock)
 	return command
 }
@@ -64,6 +66,7 @@ func runRestoreGroup(command *cobra.Command, flags *restoreGroupFlags, idText, p
 		"group": {fmt.Sprint(id)}, "voters": {joinValues(flags.Voters, ",")},
 		"last_index": {fmt.Sprint(flags.LastIndex)}, "used_term": {fmt.Sprint(flags.UsedTerm)},
 	}
+	addSkipHostsParameter(query, flags.SkippedHosts)
 	if flags.TrustClock {
 		query.Set("trust_clock", "true")
 	}

@@ -72,8 +72,33 @@ func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
 	if isLost && r.recreation == nil && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
 		create := a.buildCreateAction(record, voters, record.VoterCount)
 		create.RequestID = a.getRecreationID()
-		r.recreation = a.startAction(create)
+		r.recreation = a.startRecreation(r, create)
 	}
+}
+
+// startRecreation begins a call that submits create once no host has a log of the group, which may have moved.
+func (a *Agent) startRecreation(r *replica, create *action) *Call {
+	former := r.record.beginGeneration(GroupDestroyed)
+	former.DestroyedLineages = []uint64{r.record.Lineage}
+	return a.startCall(&Call{formerGroup: &formerGroupCheck{}, handleAnswer: func(call *Call, _ *answer) {
+		previous := getErrorText(call.Err)
+		if call.action != nil {
+			call.finish(nil)
+		} else if a.advanceFormerGroupCheck(call, &former) {
+			call.action = create
+		}
+		if getErrorText(call.Err) != previous {
+			a.replicas.reviewedPhase = clientPhase{}
+		}
+	}})
+}
+
+// describeRecreation returns what the accepted loss of r is waiting for, or nil.
+func (r *replica) describeRecreation() error {
+	if r.recreation == nil || r.recreation.isDone {
+		return nil
+	}
+	return r.recreation.Err
 }
 
 // getRecreationID returns the RequestID of this host's accepted losses. That of any other request is odd.

@@ -30,8 +30,12 @@ type Call struct {
 	hasSentChange bool
 	// pinBarrier is nil unless the call sets a placement.
 	pinBarrier *pinBarrier
+	// isLossDeclaration says that the call is a DeclareHostLost.
+	isLossDeclaration bool
 	// rebuild is nil unless the call is a RebuildCatalog.
 	rebuild *rebuildCall
+	// formerGroup is nil unless the call creates a group.
+	formerGroup *formerGroupCheck
 }
 
 // ErrRequestSent says that a call has been canceled after it has sent a change.

@@ -39,20 +39,21 @@ func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, re
 }
 
 // CreateGroup begins the creation of a group with voters, in ascending order. It replaces an unfinished request.
-func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID) *Call {
-	return a.createGroup(id, voters, 0)
+// After a forced destruction it first waits for an answer from every included host other than skippedHosts.
+func (a *Agent) CreateGroup(id wire.GroupID, voters []wire.HostID, skippedHosts ...wire.HostID) *Call {
+	return a.createGroup(id, voters, 0, skippedHosts)
 }
 
 // CreateManagedGroup is CreateGroup on voterCount hosts that the planner chooses.
-func (a *Agent) CreateManagedGroup(id wire.GroupID, voterCount int) *Call {
-	call := a.createGroup(id, nil, voterCount)
+func (a *Agent) CreateManagedGroup(id wire.GroupID, voterCount int, skippedHosts ...wire.HostID) *Call {
+	call := a.createGroup(id, nil, voterCount, skippedHosts)
 	call.query.CountsDestinations = true
 	return call
 }
 
-func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
+func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount int, skippedHosts []wire.HostID) *Call {
 	var sent *action
-	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+	creation := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
 		isOwn := sent != nil && record.RequestID == sent.RequestID
 		switch {
 		case record.State == GroupCreated && isOwn:
@@ -63,8 +64,10 @@ func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount in
 			call.Err = cmp.Or(a.describeFill(), fmt.Errorf("the group needs %d hosts that run and have "+
 				"Config.OnUnknownGroup, but there are %d", voterCount, a.client.destinationCount))
 		case sent == nil || record.Generation == sent.Generation:
-			sent = a.buildCreateAction(record, voters, voterCount)
-			call.action = sent
+			if a.advanceFormerGroupCheck(call, record) {
+				sent = a.buildCreateAction(record, voters, voterCount)
+				call.action = sent
+			}
 		case record.State == GroupDestroyed:
 			call.finish(errGroupDestroyed)
 		case record.RequestedVoters == nil:
@@ -78,6 +81,8 @@ func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount in
 			}
 		}
 	})
+	creation.formerGroup = &formerGroupCheck{voters: voters, skippedHosts: skippedHosts}
+	return creation
 }
 
 func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID, voterCount int) *action {

@@ -29,8 +29,12 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	var probe lossProbe
 	var declared HostRecord // the record for which the latest action was built
 	var emptiness survey
-	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, isLossDeclaration: true, handleAnswer: func(call *Call, _ *answer) {
 		record, exists := a.client.hosts[host]
+		if !exists && a.client.isCollectingHostReports && a.client.registeredRevision == 0 && !a.stored.IsNew {
+			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout) // this host's registration may name host
+			return
+		}
 		if !exists {
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
 			return

@@ -188,16 +188,16 @@ func (a *Agent) bootstrapInheritedCatalog() {
 	if a.host.Incarnation != wire.InheritedIncarnation || a.stored.Catalog.Lineage != 0 {
 		return
 	}
-	initialized := a.listInitializedHosts()
-	if len(initialized) > 0 && initialized[0] < a.self {
+	initialized, isRequested := a.listInitializedHosts(), a.isRestoreAwaitingCatalog()
+	if len(initialized) > 0 && initialized[0] < a.self && !isRequested {
 		a.founding = survey{}
 		return
 	}
-	// A second catalog would be safe, but would need a second fill. So a host in a minority founds none.
+	// A second catalog would be safe, but would need a second fill. So a host in a minority founds none by itself.
 	hosts := a.listKnownHosts()
 	isComplete := a.advanceSurvey(&a.founding, hosts, surveyRequest{})
 	answerCount := len(a.listContacts(func(c *contact) bool { return a.founding.isAnsweredBy(c) && a.isRunning(c) }))
-	if isComplete && 1+answerCount > (1+len(hosts))/2 {
+	if isComplete && (isRequested || 1+answerCount > (1+len(hosts))/2) {
 		a.bootstrapCatalog()
 	}
 }

@@ -253,6 +253,7 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsRestoreCompared = summary.IsRestoreUncompared && a.restoreComparison.isComplete
 	var err error
 	hint.IsRecoveryConfirmed, err = a.checkRecovery(r, record)
+	err = cmp.Or(err, a.describeRestoreComparison(r), r.describeRecreation())
 	if hint.IsDestroyed {
 		err = errGroupDestroyed
 	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.isJoinOverdue(r.startedAt) {

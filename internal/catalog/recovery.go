@@ -11,9 +11,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// A recovered replica may be a former member of a group that runs elsewhere. So it leads only on evidence: from the
-// catalog that it knew before the recovery, or else from an inventory. A recovered catalog would supersede a running one,
-// so it is announced only after an inventory too.
+// A recovered replica may be a former member of a group that runs elsewhere. The catalog may not know of that move, so the
+// replica is reported and leads only after an inventory. A recovered catalog would supersede a running one, so it is
+// announced only after an inventory too.
 
 // storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
 type storedRecovery struct {
@@ -21,6 +21,8 @@ type storedRecovery struct {
 	// HostsWithoutHeldFence lists those of LostHosts for which no fence has been stored since the last check. Any fence
 	// that they have is that of a recovery that may have served.
 	HostsWithoutHeldFence []wire.HostID `json:"without_held_fence,omitempty"`
+	// SkippedHosts are not awaited by the inventory. Unlike LostHosts, they keep their votes.
+	SkippedHosts []wire.HostID `json:"skipped_hosts,omitempty"`
 	// Survivors lists the other hosts whose logs the recovery has compared with this host's.
 	Survivors []wire.HostID `json:"survivors,omitempty"`
 	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
@@ -75,6 +77,17 @@ func RecordRecovery(
 	state.Registry = encodeJSON(&content)
 	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(next.Survivors) > len(previous.Survivors) ||
 		len(previous.ObjectingHosts) > 0, nil
+}
+
+// RecordSkippedHosts replaces the hosts for which the recovery in state, if any, does not wait. It follows RecordRecovery.
+func RecordSkippedHosts(state *wire.HostState, hosts []wire.HostID) (hasChanged bool, err error) {
+	content, err := decodeRegistry(state)
+	if err != nil || content.Recovery == nil || slices.Equal(content.Recovery.SkippedHosts, hosts) {
+		return false, err
+	}
+	content.Recovery.SkippedHosts = hosts
+	state.Registry = encodeJSON(&content)
+	return true, nil
 }
 
 func (c *registryContent) isRecoveryUnchecked() bool {
@@ -145,7 +158,7 @@ type recovery struct {
 
 func (r *recovery) listGroups() map[wire.GroupID]wire.Position { return maps.Clone(r.groups) }
 
-// advanceRecovery runs the inventory while a promoted replica lacks the catalog's evidence.
+// advanceRecovery runs the inventory while a promoted replica has not led.
 func (a *Agent) advanceRecovery() {
 	stored, state := a.stored.Recovery, &a.recovery
 	if stored == nil {
@@ -159,8 +172,7 @@ func (a *Agent) advanceRecovery() {
 	for _, r := range a.replicas.list {
 		if r.summary.RecoveredAfter.Index != 0 {
 			state.groups[r.id] = r.summary.RecoveredAfter
-			needsInventory = needsInventory || !r.hint.IsSuperseded &&
-				(r.summary.IsLeaderOverdue || a.stored.Catalog.Lineage != stored.CatalogLineage)
+			needsInventory = needsInventory || !r.hint.IsSuperseded
 		}
 	}
 	hasPromotion := len(state.groups) > 0 || needsInventory
@@ -184,7 +196,8 @@ func (a *Agent) advanceRecovery() {
 	if !needsInventory {
 		return
 	}
-	state.inventory.lostHosts = a.listRecoveryLostHosts()
+	lostHosts := a.listRecoveryLostHosts()
+	state.inventory.lostHosts = slices.Concat(lostHosts, stored.SkippedHosts)
 	answers, err := a.advanceInventory(&state.inventory)
 	isComplete := err == nil && a.hasWaitedForContact()
 	if isComplete != state.isComplete || getErrorText(err) != getErrorText(state.err) {
@@ -193,7 +206,7 @@ func (a *Agent) advanceRecovery() {
 	state.isComplete = isComplete
 	state.err = err
 	maps.DeleteFunc(answers, func(host wire.HostID, _ *inventoryAnswer) bool {
-		return slices.Contains(state.inventory.lostHosts, host)
+		return slices.Contains(lostHosts, host)
 	})
 	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
 	state.answeredHosts = slices.Sorted(maps.Keys(answers))
@@ -318,7 +331,7 @@ func (a *Agent) isRecoveryWithheld(r *replica) bool {
 	switch {
 	case !stored.IsChecked:
 		return true
-	case !state.isComplete && (!isSameCatalog || state.checkedAt == 0 || r.recordAt < state.checkedAt):
+	case !state.isComplete && (!isSameCatalog || !r.isRecoveryRejected() || state.checkedAt == 0 || r.recordAt < state.checkedAt):
 		return true
 	case isSameCatalog && r.isRecoveryRejected():
 		return false // the answer makes r halt
@@ -404,7 +417,8 @@ func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool
 			"serve, because that would lose them; %s", state.advancedHosts[r.id], repeatRecoveryAdvice)
 	case state.err != nil:
 		return false, fmt.Errorf("this replica was recovered, and serves once it is certain that the group has not "+
-			"moved: %w; it waits for every host that was not named as lost", state.err)
+			"moved: %w; it waits for every host that was not named as lost, so start them, run `termraft hosts declare-lost`, "+
+			"or repeat `termraft recover` with them in --lost or --skip-hosts", state.err)
 	case !state.isComplete:
 		return false, nil
 	}

@@ -28,26 +28,23 @@ type RestoreRequest struct {
 	VoterCount int
 	// MinTerm is the least first term of a new record. That of an interrupted restore need only exceed UsedTerm.
 	MinTerm, UsedTerm uint64
+	// SkippedHosts is that of Agent.CreateGroup.
+	SkippedHosts []wire.HostID
 }
 
 // RestoreGroup begins the creation of a group whose log this host supplies, and returns its record. It also returns the
 // record of an equal request of which no replica has reported an entry, so that an interrupted restore can finish.
 func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
-	call := a.CreateGroup(request.Group, request.Voters)
+	call := a.CreateGroup(request.Group, request.Voters, request.SkippedHosts...)
 	call.query.AllHosts = true
 	advanceCreation := call.handleAnswer
-	check := &formerGroupCheck{answers: map[wire.HostID]*formerGroupAnswer{}}
 	call.handleAnswer = func(call *Call, received *answer) {
 		record := cmp.Or(findGroup(received.Groups, request.Group), &absentRecord)
 		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
 			storage.HasTermJump(record.Term, request.UsedTerm) {
 			call.Groups = []*GroupRecord{record}
-			call.finish(checkFormerVoters(record.FormerVoters, request.Voters, received.Hosts)) // an earlier release may have chosen them
-		} else if err := record.checkRestorable(request.Voters, received.Hosts); err != nil {
-			call.finish(err)
-		} else if hasEnded, err := a.advanceFormerGroupCheck(check, record, request.Voters, received.Hosts); !hasEnded {
-			call.Err, call.nextAt = err, a.now+localPollInterval.ToDuration(a.config.ElectionTimeout)
-		} else if err != nil {
+			call.finish(a.checkFormerVoters(record.FormerVoters, request.Voters)) // an earlier release may have chosen them
+		} else if err := a.checkRestorable(record, request.Voters); err != nil {
 			call.finish(err)
 		} else if advanceCreation(call, received); call.action != nil {
 			call.action.Host = a.self
@@ -59,7 +56,7 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 }
 
 // checkRestorable fails if a group with the id exists, or could still elect a leader.
-func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) error {
+func (a *Agent) checkRestorable(r *GroupRecord, voters []wire.HostID) error {
 	if r.RestoringHost != 0 && r.Replicas != nil {
 		return fmt.Errorf("%w: host %d has not finished its restore with the voters %v; if that was interrupted, repeat "+
 			"it there or destroy the group by force", ErrGroupExists, r.RestoringHost, r.Voters)
@@ -67,22 +64,7 @@ func (r *GroupRecord) checkRestorable(voters []wire.HostID, hosts []HostRecord) 
 	if r.State == GroupCreated {
 		return fmt.Errorf("%w; to replace it, first run `termraft groups destroy` (Host.DestroyGroup)", ErrGroupExists)
 	}
-	return checkFormerVoters(r.FormerVoters, voters, hosts)
-}
-
-// checkFormerVoters fails if a group that was destroyed by force could still elect a leader. A new voter has deleted its
-// old replica before it enrolls, and an excluded host is refused; any other may not have heard of the destruction.
-func checkFormerVoters(former, voters []wire.HostID, hosts []HostRecord) error {
-	uninformed := slices.DeleteFunc(slices.Clone(former), func(voter wire.HostID) bool {
-		return slices.Contains(voters, voter) || slices.ContainsFunc(hosts, func(host HostRecord) bool {
-			return host.ID == voter && (host.State == HostLost || host.State == HostDecommissioned)
-		})
-	})
-	if len(uninformed) > len(former)/2 {
-		return fmt.Errorf("hosts %v are a majority of the group that was destroyed by force, and could still run it; "+
-			"make them voters of the restored group, or declare them lost", uninformed)
-	}
-	return nil
+	return a.checkFormerVoters(r.FormerVoters, voters)
 }
 
 // HasHadLineage reports whether a destroyed group with this id has had lineage, at its end or before a recovery.

@@ -1,7 +1,7 @@
 package catalog
 
 import (
-	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -11,17 +11,20 @@ import (
 // Hosts that were restored from different backups derive different lineages, and a majority of them could elect a leader
 // with the older data. So a restored voter compares its lineage with those of other hosts before its first campaign. The
 // group may have moved between the backups, so those include hosts that are no voters, and voters that have no replica.
+// Silence is no evidence, so the comparison lasts until each host has answered once or is excluded.
+
+// storedRestoreComparison marks a restored directory, until a start finds that each of its groups has had a leader.
+type storedRestoreComparison struct {
+	AnsweredHosts hostSet `json:"answered,omitempty"`
+}
 
 // restoreComparison is the progress of this run.
 type restoreComparison struct {
-	survey survey
-	// firstID is that of the first request of this run.
-	firstID uint64
-	// isFinalRound says that survey began after the host had heard from every voter.
-	isFinalRound, isComplete bool
-	// lineages is the request, and answeredHosts the hosts that have answered it.
-	lineages      map[wire.GroupID]uint64
-	answeredHosts []wire.HostID
+	survey     survey
+	isComplete bool
+	// lineages is the request, and awaitedHosts the hosts that have yet to answer it.
+	lineages     map[wire.GroupID]uint64
+	awaitedHosts []wire.HostID
 	// backupLineages holds those of registryContent.RestoredGroups, which the fill may drop during a comparison.
 	backupLineages map[wire.GroupID]uint64
 }
@@ -41,38 +44,78 @@ type restoreComparisonAnswer struct {
 	MovedGroups []wire.GroupID `json:"moved,omitempty"`
 }
 
-// advanceRestoreComparison also runs before the host is verified, because a voter need run only once.
+// advanceRestoreComparison also runs before the host is verified, because another host need run only once.
 func (a *Agent) advanceRestoreComparison() {
 	c := &a.restoreComparison
 	if c.isComplete {
 		return
 	}
-	var hosts []wire.HostID
 	c.lineages = map[wire.GroupID]uint64{}
 	for _, r := range a.replicas.list {
 		if r.summary.IsRestoreUncompared {
 			c.lineages[r.id] = r.summary.Latest.Lineage
 		}
 	}
-	if len(c.lineages) > 0 {
-		hosts = slices.Concat(a.listMemberHosts(), a.registry.ListContacts())
-	}
-	hosts = slices.DeleteFunc(sortHosts(hosts), func(host wire.HostID) bool {
-		return host == a.self || slices.Contains(c.answeredHosts, host)
-	})
-	if a.host.IsVerified && !c.isFinalRound {
-		c.survey, c.isFinalRound = survey{}, true
-	}
-	hasTimedOut := false
-	if len(hosts) > 0 { // one that has stopped since, or that runs an earlier release, gets one election timeout
+	a.maintainStoredRestoreComparison()
+	hosts := a.listUncomparedHosts()
+	if len(hosts) > 0 {
 		a.advanceSurvey(&c.survey, hosts, surveyRequest{RestoredLineages: c.lineages})
-		c.firstID = cmp.Or(c.firstID, c.survey.firstID)
-		hasTimedOut = a.hasWaitedSince(c.survey.startedAt, 1)
 	}
-	if c.isFinalRound && (len(hosts) == 0 || hasTimedOut) {
-		c.isComplete = true
+	c.isComplete = a.host.IsVerified && len(hosts) == 0
+	if c.isComplete || !slices.Equal(hosts, c.awaitedHosts) {
+		c.awaitedHosts = hosts
 		a.replicas.reviewedPhase = clientPhase{}
 	}
+}
+
+// maintainStoredRestoreComparison limits the wait to a restored directory. A replica that catches up after a recovery
+// or a restore of one group has the same kind of log, and must not depend on unrelated hosts.
+func (a *Agent) maintainStoredRestoreComparison() {
+	hasUncompared, isStored := len(a.restoreComparison.lineages) > 0, a.stored.RestoreComparison != nil
+	// The restore of an earlier release has not stored RestoredGroups.
+	isRestored := len(a.stored.RestoredGroups) > 0 || a.host.Incarnation == wire.InheritedIncarnation && a.stored.Catalog.Lineage == 0
+	switch {
+	case hasUncompared && !isStored && isRestored:
+		var hosts []wire.HostID
+		for i := range a.stored.RestoredGroups {
+			hosts = append(hosts, a.stored.RestoredGroups[i].ListHosts()...)
+		}
+		a.rememberHosts(sortHosts(hosts)) // so that the catalog records them, and they can be declared lost
+		a.registry.update(func(content *registryContent) { content.RestoreComparison = &storedRestoreComparison{} })
+	case !hasUncompared && isStored && a.host.IsVerified:
+		a.registry.update(func(content *registryContent) { content.RestoreComparison = nil })
+	}
+}
+
+// listUncomparedHosts returns the hosts of the backups, the address book and the catalog that have yet to answer.
+func (a *Agent) listUncomparedHosts() []wire.HostID {
+	stored := a.stored.RestoreComparison
+	if stored == nil || len(a.restoreComparison.lineages) == 0 {
+		return nil
+	}
+	peers := a.registry.getPeers()
+	return slices.DeleteFunc(sortHosts(append(a.listKnownHosts(), a.stored.KnownHosts.listHosts()...)), func(host wire.HostID) bool {
+		return host == a.self || stored.AnsweredHosts.hasHost(host) || peers[host].Exclusion != Exclusion{} ||
+			slices.Contains(a.revokedHosts, host)
+	})
+}
+
+// describeRestoreComparison returns why r may not campaign yet, or nil.
+func (a *Agent) describeRestoreComparison(r *replica) error {
+	hosts := a.restoreComparison.awaitedHosts
+	if !r.summary.IsRestoreUncompared || len(hosts) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this replica was restored, and waits for hosts %v, which may have a newer backup; start them, or run "+
+		"`termraft hosts declare-lost` (Host.DeclareHostLost) for each", hosts)
+}
+
+// isRestoreAwaitingCatalog reports whether an operator is declaring a host lost in a restored cluster whose running hosts
+// have had the time to found a catalog. They may be a minority only because of the lost hosts.
+func (a *Agent) isRestoreAwaitingCatalog() bool {
+	return a.stored.RestoreComparison != nil &&
+		slices.ContainsFunc(a.calls, func(call *Call) bool { return call.isLossDeclaration && !call.isDone }) &&
+		a.hasWaitedSince(a.startedAt, rebuildDelayTimeouts)
 }
 
 // answerRestoreComparison also stores the conflicts that it finds, because this host may not ask the sender of lineages.
@@ -95,10 +138,13 @@ func (a *Agent) answerRestoreComparison(lineages map[wire.GroupID]uint64) *resto
 
 func (a *Agent) storeRestoreComparison(host wire.HostID, received *surveyAnswer) {
 	c, answer := &a.restoreComparison, received.RestoreComparison
-	if answer == nil || received.ID > a.surveys.lastID || received.ID < c.firstID {
+	stored := a.stored.RestoreComparison
+	if answer == nil || stored == nil || c.survey.firstID == 0 || received.ID > a.surveys.lastID || received.ID < c.survey.firstID {
 		return
 	}
-	c.answeredHosts = sortHosts(append(c.answeredHosts, host))
+	a.registry.update(func(*registryContent) {
+		stored.AnsweredHosts = mergeRanges(stored.AnsweredHosts, []hostRange{{host, host}})
+	})
 	for i, id := range slices.Concat(answer.ForeignGroups, answer.MovedGroups) {
 		r := a.replicas.byID[id]
 		if r == nil || r.summary.Latest == nil || r.summary.Latest.Lineage != c.lineages[id] {

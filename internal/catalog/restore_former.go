@@ -3,13 +3,15 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // A group that was destroyed by force may have changed its voters without the catalog. A majority of the recorded voters
-// has stored the first such change. So each host keeps the voters of the log that it deletes, and a restore follows them.
+// has stored the first such change. So each host keeps the voters of the log that it deletes. That majority may be lost, so a
+// call that uses the id again asks every host.
 
 // formerVoters holds the voter sets of a deleted log that differ from GroupRestore.FormerVoters.
 type formerVoters struct {
@@ -36,7 +38,11 @@ func (r *GroupRecord) buildFormerGroupRequest() *formerGroupRequest {
 	return &formerGroupRequest{Group: r.ID, Lineages: r.DestroyedLineages, Term: r.Term}
 }
 
+// describeFormerGroup returns nil until the host is verified, because its disk may have been rolled back.
 func (a *Agent) describeFormerGroup(asked *formerGroupRequest) *formerGroupAnswer {
+	if !a.host.IsVerified {
+		return nil
+	}
 	answer := &formerGroupAnswer{Group: asked.Group, VoterSets: slices.Clone(a.stored.FormerVoters[asked.Group].Sets)}
 	r := a.replicas.byID[asked.Group]
 	if r == nil || r.summary.Latest == nil || !slices.Contains(asked.Lineages, r.summary.Latest.Lineage) {
@@ -81,56 +87,116 @@ func (a *Agent) maintainFormerVoters(r *replica, action replicaAction) {
 	}
 }
 
-// formerGroupCheck is the progress of one restore with the voters that the catalog has not recorded.
+// formerGroupCheck establishes, for one call, that the previous group with an id can no longer serve.
 type formerGroupCheck struct {
-	survey     survey
-	askedHosts []wire.HostID
-	answers    map[wire.HostID]*formerGroupAnswer
-	hasPassed  bool
+	// voters are those of the new group, if known. Each deletes its old replica before it enrolls.
+	voters []wire.HostID
+	// skippedHosts are asked, but not awaited. One that is a known voter of the previous group still counts as running it.
+	skippedHosts []wire.HostID
+
+	request   formerGroupRequest
+	survey    survey
+	answers   map[wire.HostID]*formerGroupAnswer
+	hasPassed bool
 }
 
-// advanceFormerGroupCheck reports whether the check has ended. err is its result, or else what it is waiting for.
-func (a *Agent) advanceFormerGroupCheck(
-	c *formerGroupCheck, record *GroupRecord, voters []wire.HostID, hosts []HostRecord,
-) (hasEnded bool, err error) {
-	if c.hasPassed || len(record.FormerVoters) == 0 || record.State == GroupCreated {
-		return true, nil
+// storeFormerGroupAnswer passes an answer to the calls that need it, since contact.answer holds only the latest one.
+func (a *Agent) storeFormerGroupAnswer(host wire.HostID, received *surveyAnswer) {
+	if received.FormerGroup == nil || received.ID > a.surveys.lastID {
+		return
 	}
-	var voterSets [][]wire.HostID
-	for _, host := range c.askedHosts {
-		if received := a.getContact(host).answer; c.survey.isAnsweredBy(a.getContact(host)) {
-			if received.FormerGroup != nil && received.FormerGroup.Group == record.ID {
-				c.answers[host] = received.FormerGroup
-			} else if c.answers[host] == nil && a.hasWaitedSince(c.survey.startedAt, 1) { // an earlier release ignores the request
-				c.answers[host] = &formerGroupAnswer{HasLog: true}
-			}
+	for _, call := range a.calls {
+		c := call.formerGroup
+		if c != nil && c.request.Group == received.FormerGroup.Group && c.survey.firstID != 0 && received.ID >= c.survey.firstID {
+			c.answers[host] = received.FormerGroup
 		}
-		voterSets = append(voterSets, cmp.Or(c.answers[host], &formerGroupAnswer{}).VoterSets...)
 	}
-	if asked := sortHosts(slices.Concat(c.askedHosts, record.FormerVoters, slices.Concat(voterSets...))); len(asked) > len(c.askedHosts) {
-		c.askedHosts, c.survey = asked, survey{}
+}
+
+// advanceFormerGroupCheck reports whether call may use the id of record. Otherwise it ends call, or schedules its next
+// exchange and says what it is waiting for.
+func (a *Agent) advanceFormerGroupCheck(call *Call, record *GroupRecord) (hasPassed bool) {
+	c := call.formerGroup
+	if len(record.FormerVoters) == 0 {
+		return true
 	}
-	isComplete := a.advanceSurvey(&c.survey, c.askedHosts, surveyRequest{FormerGroup: record.buildFormerGroupRequest()})
-	silent := slices.DeleteFunc(slices.Clone(voters), func(host wire.HostID) bool {
-		return c.answers[host] != nil || !slices.Contains(c.askedHosts, host)
-	})
-	if len(silent) > 0 {
-		return false, fmt.Errorf("hosts %v have not said which voters the destroyed group had", silent)
+	if !call.query.AllHosts { // the next answer completes client.hosts
+		call.query.AllHosts = true
+		return false
 	}
-	if !isComplete {
-		return false, nil
+	if c.answers == nil || !slices.Equal(c.request.Lineages, record.DestroyedLineages) {
+		c.request, c.survey, c.hasPassed = *record.buildFormerGroupRequest(), survey{}, false
+		c.answers = map[wire.HostID]*formerGroupAnswer{}
 	}
-	informed := slices.Clone(voters)
-	for _, host := range c.askedHosts {
-		if answer := c.answers[host]; answer != nil && !answer.HasLog {
+	if c.hasPassed {
+		return true
+	}
+	isRefused, err := a.surveyFormerGroup(c, record.FormerVoters)
+	switch call.Err = err; {
+	case isRefused:
+		call.finish(err)
+	case err != nil:
+		call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
+	}
+	c.hasPassed = err == nil
+	return c.hasPassed
+}
+
+// surveyFormerGroup returns why the previous group may still serve, or nil. isRefused says that a known majority is silent.
+func (a *Agent) surveyFormerGroup(c *formerGroupCheck, recordedVoters []wire.HostID) (isRefused bool, err error) {
+	voterSets := [][]wire.HostID{recordedVoters}
+	var silent, withLog []wire.HostID
+	informed := slices.Clone(c.voters)
+	for _, host := range slices.Sorted(maps.Keys(c.answers)) {
+		voterSets = append(voterSets, c.answers[host].VoterSets...)
+		if c.answers[host].HasLog {
+			withLog = append(withLog, host)
+		} else {
 			informed = append(informed, host)
 		}
 	}
-	for _, former := range voterSets {
-		if err = checkFormerVoters(former, informed, hosts); err != nil {
-			return true, err
+	for host, record := range a.client.hosts {
+		if record.isIncluded() && c.answers[host] == nil {
+			silent = append(silent, host)
 		}
 	}
-	c.hasPassed = true
-	return true, nil
+	if a.now >= c.survey.nextAt {
+		for _, host := range withLog {
+			a.send(host, &message{IsNotice: true})
+		}
+	}
+	asked := sortHosts(slices.Concat(silent, withLog, slices.Concat(voterSets...)))
+	a.advanceSurvey(&c.survey, asked, surveyRequest{FormerGroup: &c.request})
+	for _, former := range voterSets {
+		if err = a.checkFormerVoters(former, slices.Concat(informed, withLog)); err != nil {
+			return a.hasWaitedSince(c.survey.startedAt, 1), err
+		}
+	}
+	silent = slices.DeleteFunc(sortHosts(silent), func(host wire.HostID) bool { return slices.Contains(c.skippedHosts, host) })
+	if len(silent) > 0 {
+		return false, fmt.Errorf("hosts %v do not answer, and the previous group with this id may have moved to them; start "+
+			"them, run `termraft hosts declare-lost`, or list those that never had the group in SkippedHosts "+
+			"(--skip-hosts of `groups create` and `restore-group`)", silent)
+	}
+	for _, former := range voterSets {
+		if a.checkFormerVoters(former, informed) != nil {
+			return false, fmt.Errorf("hosts %v have not deleted the previous group with this id yet; check that they reach "+
+				"the catalog", withLog)
+		}
+	}
+	return false, nil
+}
+
+// checkFormerVoters fails if the voters former of a group that was destroyed by force could still elect a leader. An
+// excluded host is refused; any other outside informed may not have heard of the destruction.
+func (a *Agent) checkFormerVoters(former, informed []wire.HostID) error {
+	uninformed := slices.DeleteFunc(slices.Clone(former), func(voter wire.HostID) bool {
+		state := a.client.hosts[voter].State
+		return slices.Contains(informed, voter) || state == HostLost || state == HostDecommissioned
+	})
+	if len(uninformed) > len(former)/2 {
+		return fmt.Errorf("hosts %v are a majority of the group that was destroyed by force, and could still run it; "+
+			"make them voters of the new group, or declare them lost with `termraft hosts declare-lost`", uninformed)
+	}
+	return nil
 }

@@ -134,6 +134,7 @@ func (a *Agent) recordContact(host wire.HostID, incarnation uint64, m *message) 
 	if m.SurveyAnswer != nil {
 		a.storeInventoryAnswer(host, m.SurveyAnswer)
 		a.storeRestoreComparison(host, m.SurveyAnswer)
+		a.storeFormerGroupAnswer(host, m.SurveyAnswer)
 		a.storeSearchAnswer(c, m.SurveyAnswer.Search)
 	}
 	if answer := m.SurveyAnswer; answer != nil && answer.RunningHost != 0 && answer.ID <= a.surveys.lastID {

@@ -103,14 +103,14 @@ func (h *Host) DiscardStagedGroup(staged *storage.StagedGroup) {
 // RestoreGroup creates a group with voters from staged, and waits until it serves a read on this host. isKept selects
 // among the backup's other members.
 func (h *Host) RestoreGroup(
-	ctx context.Context, staged *storage.StagedGroup, voters []wire.HostID, isKept func(wire.HostID) bool, usedTerm uint64,
+	ctx context.Context, staged *storage.StagedGroup, voters, skippedHosts []wire.HostID, isKept func(wire.HostID) bool, usedTerm uint64,
 ) error {
 	minTerm, err := storage.ComputeRecoveryTerm(staged.SourceTerm, staged.CreatedAt, usedTerm)
 	var records []*catalog.GroupRecord
 	if err == nil {
 		records, err = h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
 			return agent.RestoreGroup(catalog.RestoreRequest{
-				Group: staged.ID, Voters: slices.Sorted(slices.Values(voters)),
+				Group: staged.ID, Voters: slices.Sorted(slices.Values(voters)), SkippedHosts: skippedHosts,
 				VoterCount: staged.VoterCount, MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
 			})
 		})

@@ -53,8 +53,8 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr, lastErr = nil, groupErr
 		} else if r.raft.GetLastIndex() == 0 {
 			creationErr = r.creationErr
-		} else if r.raft.GetRecoveredPosition().Index != 0 {
-			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery is unconfirmed
+		} else if r.raft.GetRecoveredPosition().Index != 0 || r.raft.IsRestoreUncompared() {
+			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery or restore is unconfirmed
 		}
 	}
 	return cmp.Or(l.config.AdoptionErr, l.getEligibilityError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)

@@ -24,7 +24,7 @@ func TestLeaderOfDestroyedGroupCostsSuccessorNoVoter(t *testing.T) {
 		s.runFor(3 * electionTimeout)
 		appends := s.holdMessages(wire.KindAppend, 1, 2, 3)
 		s.requireDestruction(2, operationForcedDestroy)
-		createGroup := func(a *catalog.Agent) *catalog.Call { return a.CreateGroup(s.group.id, s.group.initialVoters) }
+		createGroup := func(a *catalog.Agent) *catalog.Call { return a.CreateGroup(s.group.id, s.group.initialVoters, 1) }
 		s.getHost(2).callAgent(operatorTimeouts*electionTimeout, createGroup, func(error) {})
 		hasEnrollment := func() bool { return len(s.getRecord().Enrollments) > 0 }
 		s.waitUntil(electionTimeout, "an enrollment", hasEnrollment)

@@ -63,7 +63,7 @@ func TestRestoredHostsDoNotCreateAGroupAgainThatHasMovedOutsideTheirPeers(t *tes
 		c.restoreToNewDisks()
 		c.hostIDs = []hostID{1}
 		c.startHosts(1)
-		c.checkError(c.requestGroup(1, 3, 1)) // the fill has ended
+		c.expectErrorText(c.requestGroup(1, 3, 1), "no group is created until hosts [2]")
 		c.expectNoAnswers(2, 1)
 		c.hostIDs = listHosts(1, 2)
 		c.startHosts(2)

@@ -267,7 +267,9 @@ func expectArchiveOpens(t *testing.T, path string) {
 		termraft.RestoreOptions{DataDir: config.DataDir, ClusterID: config.ClusterID, HostID: 1, TrustClock: true},
 		bytes.NewReader(readWholeFile(t, root, "backup")))
 	requireNoError(t, err)
-	expectArchivedState(t, openHost(t, config), root)
+	host = openHost(t, config)
+	requireNoError(t, host.DeclareHostLost(newTimeout(t, time.Minute), 3)) // a member in the backup
+	expectArchivedState(t, host, root)
 }
 
 // describeFiles lists the name, the modification time and the checksum of everything under root.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
@@ -21,7 +22,9 @@ func runWithForgottenDestruction(t *testing.T, test func(c *directoryCluster)) {
 		c.stopHosts(7)
 		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 1))
 		c.startHosts(6)
-		c.createGroup(1, 1, 8)
+		options := termraft.GroupCreationOptions{SkippedHosts: []hostID{7}}
+		c.checkError(c.hosts[1].CreateGroupWithOptions(c.newContext(), 1, termraft.Placement{Voters: []hostID{8}}, options))
+		time.Sleep(recoveryBound)
 		c.commitCommand(8, 1, "second group")
 
 		lostHosts := listHosts(1, 5)

@@ -179,6 +179,7 @@ func TestBackupDoesNotTakeAnUnconfirmedRecoveryForAMajority(t *testing.T) {
 			DataDir: restored.getDataDir(4), ClusterID: "restored", HostID: 4, Voters: []hostID{4}, TrustClock: true,
 		}, bytes.NewReader(c.takeBackup(4, options)))
 		c.checkError(err)
+		restored.hostIDs = []hostID{4}
 		restored.startHosts(4)
 		restored.waitForCommands(4, 1, "first", "second")
 	})

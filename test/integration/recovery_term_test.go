@@ -131,7 +131,7 @@ func TestHostsThatRestoreAtDifferentTimesFormOneCluster(t *testing.T) {
 		startedAt := time.Now()
 		time.Sleep(recoveryBound)
 		c.checkError(restored.restoreHost(3, backup))
-		restored.runHostBriefly(3)
+		restored.runHostWithoutGroups(3, 2*electionTimeout)
 		usedTerm := restored.expectTermAbove(1, uint64(startedAt.UnixMicro()))
 		restored.startHosts(3)
 		restored.waitForVoters(1, 2, 3)

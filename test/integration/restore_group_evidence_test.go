@@ -91,6 +91,8 @@ func TestRestoreGroupFollowsTheVotersThatTheCatalogHasMissed(t *testing.T) {
 
 			c.startHosts(6)
 			c.waitForDeletion(1, 6)
+			c.expectErrorText(c.restoreGroup(3, 1, 3, 4), "hosts [5] do not answer")
+			c.declareHostsLost(1, 5)
 			c.checkError(c.restoreGroup(3, 1, 3, 4))
 			c.expectCommandsOn([]hostID{1, 3, 4}, 1, "first", fileSizedCommand)
 		})

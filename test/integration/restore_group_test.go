@@ -142,7 +142,8 @@ func TestReplicasThatReturnAfterAGroupRestoreNeverServe(t *testing.T) {
 					voters[2] = 2
 					c.checkError(c.hosts[1].DeclareHostLost(c.newContext(), 7))
 				}
-				c.checkError(c.restoreGroup(5, voters...))
+				c.expectErrorText(c.restoreGroup(5, voters...), fmt.Sprint("hosts ", absent[:1], " do not answer"))
+				c.checkError(c.restoreWith(5, termraft.GroupRestoreOptions{Voters: voters, SkippedHosts: absent[:1], TrustClock: true}))
 				c.startHosts(absent...)
 				for _, host := range absent {
 					c.startGroup(host, 1, nil)

@@ -16,11 +16,13 @@ import (
 )
 
 // runHostBriefly lets host id answer the restored hosts that wait for it, without starting any group.
-func (c *directoryCluster) runHostBriefly(id hostID) {
+func (c *directoryCluster) runHostBriefly(id hostID) { c.runHostWithoutGroups(id, time.Millisecond) }
+
+func (c *directoryCluster) runHostWithoutGroups(id hostID, duration time.Duration) {
 	c.Helper()
 	host, err := termraft.Open(c.newHostConfig(id))
 	c.checkError(err)
-	time.Sleep(time.Millisecond)
+	time.Sleep(duration)
 	c.checkError(host.Close())
 }
 
@@ -103,8 +105,12 @@ func TestRestoredGroupsStayManagedIfOneVoterStartsEmpty(t *testing.T) {
 		}
 		c.hostIDs = listHosts(1, 7)
 		c.startHosts(2, 3)
-		c.runHostBriefly(1)
-		c.wipeHosts(1)
+		for _, host := range []hostID{4, 5, 6, 7, 1} { // each answers once, and most never run together
+			c.startHosts(host)
+			time.Sleep(3 * electionTimeout)
+			c.wipeHosts(host)
+			time.Sleep(recoveryBound)
+		}
 		c.startHosts(1)
 		time.Sleep(recoveryBound)
 		c.stopHosts(1)
@@ -193,9 +199,11 @@ func TestRestoreKeepsNonVoters(t *testing.T) {
 				c.checkError(err)
 			}
 			c.startHosts(1, 2, 3)
+			time.Sleep(recoveryBound)
+			expectMessage(c.T, c.getGroup(1, 1).Status().Err, "waits for hosts [4]")
+			c.startHosts(4)
 			c.waitForVoters(1, 2, 3)
 			c.commitCommand(1, 1, "second")
-			c.startHosts(4)
 			c.expectServingNonVoter(4, "first", "second")
 		})
 	})

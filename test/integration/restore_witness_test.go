@@ -64,7 +64,10 @@ func TestJoinedHostWithoutItsVolumeIsNoWitnessOfARestore(t *testing.T) {
 func TestWitnessOfARestoreSurvivesARestart(t *testing.T) {
 	runDeployment(t, 5, placement{1: listHosts(1, 3), 2: listHosts(3, 5)}, func(c *directoryCluster) {
 		c.restoreToNewDisks()
-		c.startHosts(1, 2, 3, 4)
+		c.startHosts(1, 2, 5) // so that only host 3 has yet to meet host 5
+		time.Sleep(2 * electionTimeout)
+		c.stopHosts(5)
+		c.startHosts(3, 4)
 		c.waitForCommands(2, 1, "first")
 		c.commitCommand(2, 1, "second")
 		c.wipeHosts(1)
@@ -82,7 +85,6 @@ func TestCatalogOfARestoreSurvivesALostDiskWhileAHostIsLate(t *testing.T) {
 		runDeployment(t, 5, placement{1: listHosts(1, 3), 2: listHosts(3, 5)}, func(c *directoryCluster) {
 			c.restoreToNewDisks()
 			c.startHosts(1, 2, 3, 4)
-			c.waitForCommands(2, 1, "first")
 			time.Sleep(recoveryBound)
 			c.wipeHosts(1)
 			c.startHosts(1, 5)
