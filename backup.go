@@ -109,15 +109,16 @@ func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 // Backup checks ctx between writes, and cannot interrupt one.
 func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptions) (BackupInfo, error) {
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
-	groups, isComplete, err := h.listBackupGroups(ctx, &options)
+	header := storage.BackupHeader{
+		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
+		IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(),
+	}
+	groups, err := h.listBackupGroups(ctx, &options, &header)
 	if err == nil {
-		info.Complete = isComplete
+		info.Complete = header.IsComplete
 		progress := &progressCounter{BackupProgress{GroupCount: len(groups)}, options.Progress}
 		err = h.core.GatherBackup(ctx, backup.Config{
-			Header: storage.BackupHeader{
-				ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
-				IsComplete: isComplete, IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(),
-			},
+			Header:     header,
 			AllowStale: options.AllowStale,
 			HandleGroup: func(group *storage.BackupGroup) {
 				info.Groups = append(info.Groups, describeBackupGroup(group))

@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/backup"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/host"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,20 +20,21 @@ const catalogWaitTimeouts = 5
 
 type backupGroups map[GroupID]*backup.Group
 
-// listBackupGroups returns the groups that options select, in ascending order, and whether those are all that exist.
-func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions) (_ []backup.Group, isComplete bool, _ error) {
-	groups, catalogErr := h.readCatalogGroups(ctx, options.AllowStale)
+// listBackupGroups returns the groups that options select, in ascending order. It records in header which
+// groups that leaves out.
+func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions, header *storage.BackupHeader) ([]backup.Group, error) {
+	groups, usedIDs, catalogErr := h.readCatalogGroups(ctx, options.AllowStale)
 	if catalogErr != nil {
 		if ctx.Err() != nil || errors.Is(catalogErr, ErrClosed) {
-			return nil, false, catalogErr
+			return nil, catalogErr
 		}
 		if len(options.Groups) == 0 && !options.AllowStale {
-			return nil, false, fmt.Errorf("the catalog cannot list the cluster's groups: %w; list them in "+
+			return nil, fmt.Errorf("the catalog cannot list the cluster's groups: %w; list them in "+
 				"BackupOptions.Groups (--group), or set AllowStale (--allow-stale) for those that the reachable hosts know",
 				catalogErr)
 		}
 		if err := h.addSurveyedGroups(ctx, groups, options.Groups); err != nil {
-			return nil, false, err
+			return nil, err
 		}
 	}
 	ids := slices.Clone(options.Groups)
@@ -43,25 +45,40 @@ func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions) (_ 
 	var selected []backup.Group
 	for _, id := range slices.Compact(ids) {
 		if groups[id] == nil {
-			return nil, false, fmt.Errorf("BackupOptions.Groups lists group %d: %w", id, ErrGroupNotFound)
+			return nil, fmt.Errorf("BackupOptions.Groups lists group %d: %w", id, ErrGroupNotFound)
 		}
 		if !slices.Contains(options.ExcludedGroups, id) {
 			selected = append(selected, *groups[id])
 		}
 	}
 	if len(selected) == 0 {
-		return nil, false, errors.Join(errors.New("there is no group to back up"), catalogErr)
+		return nil, errors.Join(errors.New("there is no group to back up"), catalogErr)
 	}
-	return selected, catalogErr == nil && len(selected) == len(groups), nil
+	header.IsComplete = catalogErr == nil && len(selected) == len(groups)
+	if catalogErr == nil && usedIDs != nil && header.IsProtocol6Finalized { // the previous release cannot read the list
+		for i := range selected {
+			delete(usedIDs, selected[i].ID)
+		}
+		header.SetOmittedGroups(slices.Sorted(maps.Keys(usedIDs)))
+	}
+	return selected, nil
 }
 
 // readCatalogGroups returns an error, and what it has got, unless the catalog knows every group. allowStale adds the groups
-// that this host stores, and that the catalog has forgotten.
-func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups backupGroups, err error) {
+// that this host stores, and that the catalog has forgotten. usedIDs includes the destroyed groups, and is nil if the
+// catalog may lack any.
+func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups backupGroups, usedIDs map[wire.GroupID]bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWaitTimeouts*max(h.config.ElectionTimeout, time.Second))
 	defer cancel()
 	groups = backupGroups{}
-	records, err := h.callAgent(ctx, (*catalog.Agent).ListGroups)
+	var call *catalog.Call
+	records, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
+		call = agent.ListGroups()
+		return call
+	})
+	if err == nil && !call.HasUnlistedGroups {
+		usedIDs = catalog.CollectUsedIDs(records)
+	}
 	for _, record := range records {
 		if record.State == catalog.GroupCreated {
 			groups[GroupID(record.ID)] = new(host.DescribeBackupGroup(record))
@@ -70,7 +87,7 @@ func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups b
 	if err == nil && allowStale {
 		err = h.addForgottenGroups(ctx, groups, records)
 	}
-	return groups, err
+	return groups, usedIDs, err
 }
 
 // addForgottenGroups reads each suspected record again, because the local log may be of a group that is newer than records.

@@ -11,13 +11,24 @@ import (
 // ListGroups begins a call that returns every group record, once the catalog has heard of every group.
 func (a *Agent) ListGroups() *Call {
 	return a.startCall(&Call{query: query{AllGroups: true}, handleAnswer: func(call *Call, received *answer) {
-		call.Groups = received.Groups
+		call.Groups, call.HasUnlistedGroups = received.Groups, received.HasUnlistedGroups
 		if call.Err = a.describeFill(); call.Err == nil && a.isCatalogComplete() {
 			call.finish(nil)
 		} else {
 			call.nextAt = a.now + maxCallPollInterval.ToDuration(a.config.ElectionTimeout)
 		}
 	}})
+}
+
+// CollectUsedIDs returns the ids of records that a group has or once had.
+func CollectUsedIDs(records []*GroupRecord) map[wire.GroupID]bool {
+	ids := map[wire.GroupID]bool{}
+	for _, record := range records {
+		if !record.isUnused() {
+			ids[record.ID] = true
+		}
+	}
+	return ids
 }
 
 // ReadGroupRecord begins a call that returns the record of id, in any state.
@@ -58,7 +69,7 @@ func (a *Agent) ListForgottenGroups(records []*GroupRecord) (forgotten []*GroupR
 
 // EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an
 // initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
-func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup) []byte {
+func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omissions storage.Omissions) []byte {
 	content := registryContent{MinProtocolVersion: currentRules, RestoredVoterCounts: map[wire.GroupID]int{}}
 	for i := range groups {
 		group := &groups[i]
@@ -69,6 +80,7 @@ func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup) []by
 			content.RestoredVoterCounts[group.ID] = group.VoterCount
 		}
 	}
+	content.storeOmissions(omissions)
 	return encodeJSON(&content)
 }
 

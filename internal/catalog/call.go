@@ -15,6 +15,8 @@ type Call struct {
 	Err error
 	// Groups holds the records that the operation returns.
 	Groups []*GroupRecord
+	// HasUnlistedGroups says that the result of ListGroups may lack ids that were once used.
+	HasUnlistedGroups bool
 
 	// advance, if set, runs in every step. Otherwise the call takes part in exchanges, with query and action, and
 	// handleAnswer gets each answer.

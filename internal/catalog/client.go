@@ -113,6 +113,7 @@ func (a *Agent) buildExchange() *exchange {
 		hasReportedAll := a.replicas.queue.GetLength() == 0 && len(restored) < maxExchangeReplicas
 		if c.registeredRevision == 0 && hasReportedAll && !a.stored.IsNew {
 			e.request.Command.Registration = a.buildRegistration()
+			e.request.Command.HasUnlistedGroups = a.stored.HasUnlistedGroups
 			e.request.Command.FinalizedVersion = a.getVersioning().FinalizedVersion
 		}
 		if a.canEnroll() && a.replicas.queue.GetLength() == 0 {

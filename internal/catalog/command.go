@@ -19,6 +19,8 @@ type command struct {
 
 	// Import precedes the first command with a CatalogLineage.
 	Import *recordImport `json:"import,omitempty"`
+	// HasUnlistedGroups sets that of stateContent.
+	HasUnlistedGroups bool `json:"unlisted_groups,omitempty"`
 
 	Reports      []report         `json:"reports,omitempty"`
 	Registration *registration    `json:"registration,omitempty"`
@@ -53,6 +55,8 @@ type report struct {
 	Group wire.GroupID `json:"group"`
 	Members
 	IsDestroyed bool `json:"destroyed,omitempty"`
+	// IsOmitted says that the backups of a restore lack the group. Members then holds only the least term of a successor.
+	IsOmitted bool `json:"omitted,omitempty"`
 	// VoterCount becomes that of a group that the catalog lacks. Only a restored cluster sets it, which is finalized.
 	VoterCount int `json:"voter_count,omitempty"`
 }

@@ -46,6 +46,8 @@ type bootstrapHost struct {
 	state    *State
 	imports  []*recordImport
 	proposal *request.Request
+	// hasUnlistedGroups is that of the saved copy, or says that there is none.
+	hasUnlistedGroups bool
 }
 
 // stepWaker schedules a step of the agent when a request is done.
@@ -156,9 +158,10 @@ func (a *Agent) fillRebuiltCatalog() {
 	}
 	if f.state != s.state || f.proposal.GetResult().Err != nil {
 		f.state = s.state
-		f.imports = a.stored.SavedCatalog.listImports(f.request.LostHosts)
+		f.imports, f.hasUnlistedGroups = a.stored.SavedCatalog.listImports(f.request.LostHosts)
 	}
 	c := command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, versioning: a.getVersioning()}
+	c.HasUnlistedGroups = f.hasUnlistedGroups && a.registry.IsProtocol6Finalized()
 	// An import has no lineage, so selectRules takes it for the first command of a new cluster, which finalizes its Rules.
 	c.Rules = min(c.Rules, c.FinalizedVersion)
 	if stamp, _ := s.state.getProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
@@ -202,10 +205,10 @@ const maxImportRecords = 256
 
 // listImports returns the saved records, and one for each of lostHosts. The groups come first, because storing one
 // changes its hosts.
-func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*recordImport) {
+func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*recordImport, hasUnlistedGroups bool) {
 	old := newState(func() {})
 	if old.Restore(bytes.NewReader(saved.Snapshot)) != nil {
-		return nil // there is no copy
+		return nil, true // there is no copy
 	}
 	for _, host := range lostHosts {
 		if _, exists := old.Hosts[host]; !exists {
@@ -220,7 +223,7 @@ func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*reco
 	for part := range slices.Chunk(hosts, maxImportRecords) {
 		imports = append(imports, &recordImport{Version: old.Version, Hosts: part})
 	}
-	return append(imports, &recordImport{Version: old.Version, PastMembers: old.PastMembers})
+	return append(imports, &recordImport{Version: old.Version, PastMembers: old.PastMembers}), old.HasUnlistedGroups
 }
 
 // applyImport stores the records without what was in progress, because the lost part of the log may have ended that.

@@ -255,7 +255,7 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsRecoveryConfirmed, err = a.checkRecovery(r, record)
 	err = cmp.Or(err, a.describeRestoreComparison(r), r.describeRecreation())
 	if hint.IsDestroyed {
-		err = errGroupDestroyed
+		err = record.describeDestruction()
 	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.isJoinOverdue(r.startedAt) {
 		if err = a.replicas.creationErr; err == nil && r.record != nil {
 			err = record.describeWait(voters)

@@ -86,7 +86,9 @@ type registryContent struct {
 	// IsFromFormat1 says that a new directory has not replaced a missing volume: it had no group in disk format 1.
 	IsFromFormat1 bool `json:"from_format_1,omitempty"`
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.
-	RestoredGroups    []report                 `json:"restored_groups,omitempty"`
+	RestoredGroups []report `json:"restored_groups,omitempty"`
+	// HasUnlistedGroups says that those backups do not list every used group id.
+	HasUnlistedGroups bool                     `json:"unlisted_groups,omitempty"`
 	RestoreComparison *storedRestoreComparison `json:"restore_comparison,omitempty"`
 	// Address is the one that the last run announced, and ListenAddress is its RegistryConfig.ListenAddress.
 	Address       string `json:"address,omitempty"`

@@ -18,6 +18,8 @@ type GroupRestore struct {
 	RestoringHost wire.HostID `json:"restoring_host,omitempty"`
 	// FormerVoters are those of the previous group with this id, if that was destroyed without an end in its own log.
 	FormerVoters []wire.HostID `json:"former_voters,omitempty"`
+	// IsMissing says that the id may have been used before a restore or a rebuild, which has found no data of the group.
+	IsMissing bool `json:"missing,omitempty"`
 }
 
 // RestoreRequest holds the arguments of Agent.RestoreGroup.

@@ -94,10 +94,11 @@ type formerGroupCheck struct {
 	// skippedHosts are asked, but not awaited. One that is a known voter of the previous group still counts as running it.
 	skippedHosts []wire.HostID
 
-	request   formerGroupRequest
-	survey    survey
-	answers   map[wire.HostID]*formerGroupAnswer
-	hasPassed bool
+	request     formerGroupRequest
+	survey      survey
+	answers     map[wire.HostID]*formerGroupAnswer
+	namedVoters []wire.HostID
+	hasPassed   bool
 }
 
 // storeFormerGroupAnswer passes an answer to the calls that need it, since contact.answer holds only the latest one.
@@ -108,9 +109,22 @@ func (a *Agent) storeFormerGroupAnswer(host wire.HostID, received *surveyAnswer)
 	for _, call := range a.calls {
 		c := call.formerGroup
 		if c != nil && c.request.Group == received.FormerGroup.Group && c.survey.firstID != 0 && received.ID >= c.survey.firstID {
-			c.answers[host] = received.FormerGroup
+			c.storeAnswer(host, received.FormerGroup, a.surveys.lastID+1)
 		}
 	}
+}
+
+// storeAnswer voids what the voters that answer is the first to name have said before the request nextID. The group may
+// have added them since.
+func (c *formerGroupCheck) storeAnswer(host wire.HostID, answer *formerGroupAnswer, nextID uint64) {
+	for _, voter := range slices.Concat(answer.VoterSets...) {
+		if !slices.Contains(c.namedVoters, voter) {
+			c.namedVoters = append(c.namedVoters, voter)
+			c.survey.firstID = nextID
+			delete(c.answers, voter)
+		}
+	}
+	c.answers[host] = answer
 }
 
 // advanceFormerGroupCheck reports whether call may use the id of record. Otherwise it ends call, or schedules its next
@@ -125,8 +139,10 @@ func (a *Agent) advanceFormerGroupCheck(call *Call, record *GroupRecord) (hasPas
 		return false
 	}
 	if c.answers == nil || !slices.Equal(c.request.Lineages, record.DestroyedLineages) {
-		c.request, c.survey, c.hasPassed = *record.buildFormerGroupRequest(), survey{}, false
-		c.answers = map[wire.HostID]*formerGroupAnswer{}
+		*c = formerGroupCheck{
+			voters: c.voters, skippedHosts: c.skippedHosts, request: *record.buildFormerGroupRequest(),
+			answers: map[wire.HostID]*formerGroupAnswer{}, namedVoters: slices.Clone(record.FormerVoters),
+		}
 	}
 	if c.hasPassed {
 		return true

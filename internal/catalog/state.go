@@ -62,6 +62,8 @@ type stateContent struct {
 	encodedGroups map[wire.GroupID]encodedRecord
 	// PastMembers lists every host that has been a member of the catalog.
 	PastMembers []wire.HostID `json:"past_members,omitempty"`
+	// HasUnlistedGroups says that Groups may lack used ids, so that only a request creates a group.
+	HasUnlistedGroups bool `json:"unlisted_groups,omitempty"`
 }
 
 func newState(onChange func()) *State {
@@ -84,6 +86,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	s.selectRules(&c)
 	s.rules = c.versioning
 	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
+	s.HasUnlistedGroups = s.HasUnlistedGroups || c.HasUnlistedGroups && c.hasProtocol6Rules()
 	if c.Import != nil {
 		s.applyImport(c.Import)
 	}
@@ -109,6 +112,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	}
 	if s.IsCollectingHostReports && len(listAwaitedHosts(s.Hosts)) == 0 {
 		s.IsCollectingHostReports = false
+		s.destroyOmittedGroups()
 		s.Epoch = s.Version
 	}
 	random := rand.New(rand.NewPCG(c.Random, s.Version))

@@ -80,6 +80,9 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 	if s.IsCollectingHostReports || record.State != GroupPending || record.Generation != enrollment.Generation {
 		return
 	}
+	if s.HasUnlistedGroups && s.destroyMissingGroup(record.ID) {
+		return
+	}
 	record.Enrollments = append(record.listOtherEnrollments(enrollment.Host), enrollment)
 	term := max(record.Term, record.MinTerm, 1)
 	var replicas []wire.ReplicaID
@@ -163,6 +166,10 @@ func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
 
 // applyReport records a group that the catalog lacks, or refreshes the hint of one that it has.
 func (s *State) applyReport(host wire.HostID, reported *report) {
+	if reported.IsOmitted {
+		s.applyOmission(reported)
+		return
+	}
 	record := s.getGroup(reported.Group)
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.

@@ -40,6 +40,7 @@ type answer struct {
 	Hosts                   []HostRecord   `json:"hosts,omitempty"`
 	Groups                  []*GroupRecord `json:"groups,omitempty"` // ascending
 	DestinationCount        int            `json:"destinations,omitempty"`
+	HasUnlistedGroups       bool           `json:"unlisted_groups,omitempty"` // only for query.AllGroups
 	// HasSharedHosts says that KnownHosts is in the message.
 	HasSharedHosts bool `json:"shared_hosts,omitempty"`
 }
@@ -78,6 +79,7 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	if q.AllGroups {
 		addGroups(maps.Keys(s.decodedGroups), q.AllGroupsSince)
 		addGroups(maps.Keys(s.encodedGroups), q.AllGroupsSince)
+		a.HasUnlistedGroups = s.HasUnlistedGroups
 	}
 	s.addHosts(a, host, q)
 	if q.CountsDestinations {

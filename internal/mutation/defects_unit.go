@@ -6,7 +6,7 @@ import "slices"
 // defect's own package must catch each.
 var unitDefects = slices.Concat(
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
-	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects,
+	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects,
 )
 
 // frameDefects needs a frame that the simulator's handshakes almost always prevent.

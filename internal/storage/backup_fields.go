@@ -5,6 +5,8 @@ import "github.com/lorimer-scheduling/termraft/internal/wire"
 // A header with a tagged field makes the backup one of backupVersion.
 func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
 	c.VisitBool(wire.Ignorable(1), &h.IsProtocol6Finalized)
+	c.VisitBool(wire.Ignorable(2), &h.ListsOmittedGroups)
+	wire.VisitList(c, wire.Ignorable(3), &h.OmittedGroups)
 }
 
 // A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.

@@ -61,6 +61,9 @@ type BackupHeader struct {
 	IsComplete bool
 	// Groups ascends by id. It is empty in a backup of an earlier version.
 	Groups []ListedGroup
+	// ListsOmittedGroups says that OmittedGroups holds every other id that the cluster has used. See SetOmittedGroups.
+	ListsOmittedGroups bool
+	OmittedGroups      []wire.GroupID
 	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized of Host.
 	IsProtocol6Finalized bool
 }

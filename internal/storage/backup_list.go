@@ -19,6 +19,20 @@ type ListedGroup struct {
 	VoterCount int
 }
 
+// maxOmittedGroupBytes leaves space for the other fields of the header record.
+const maxOmittedGroupBytes = maxRecordBodyBytes - 4<<10
+
+// SetOmittedGroups stores ids, if they fit the header record. A restore without them takes every id for used.
+func (h *BackupHeader) SetOmittedGroups(ids []wire.GroupID) {
+	var encoded []byte
+	for _, id := range ids {
+		encoded = wire.AppendUvarint(encoded, id)
+	}
+	if len(encoded) <= maxOmittedGroupBytes {
+		h.ListsOmittedGroups, h.OmittedGroups = true, ids
+	}
+}
+
 func (w *BackupWriter) writeList(groups []ListedGroup) {
 	for part := range slices.Chunk(groups, groupsPerListRecord) {
 		var body []byte

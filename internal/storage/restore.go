@@ -40,7 +40,7 @@ type RestoreSettings struct {
 	UsedTerm uint64
 	// EncodeRegistry, if set, returns the wire.HostState.Registry of host for all groups of the backups, in ascending
 	// order and with their new memberships.
-	EncodeRegistry func(host wire.HostID, groups []BackupGroup) []byte
+	EncodeRegistry func(host wire.HostID, groups []BackupGroup, omissions Omissions) []byte
 }
 
 // Restore fills the empty directory that options names with the groups in backups that have options.HostID as a member.
@@ -71,6 +71,7 @@ type restorer struct {
 	options     wal.Options
 	snapshots   *snapshot.Store
 	groups      map[wire.GroupID]*RestoredGroup
+	headers     []*BackupHeader
 	inlineBytes int
 }
 
@@ -123,6 +124,7 @@ func (r *restorer) stageBackup(backup io.Reader) error {
 		return fmt.Errorf("the new cluster id is %q, which is that of the original cluster; choose an unused one",
 			r.options.ClusterID)
 	}
+	r.headers = append(r.headers, &reader.Header)
 	createdAt := time.Unix(0, reader.Header.UnixNanoseconds)
 	return reader.ReadGroups(func(source *BackupGroup) error {
 		term, err := ComputeRecoveryTerm(source.Last.Term, createdAt, r.UsedTerm)
@@ -295,7 +297,7 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 			Boots: []wire.Boot{deriveFirstBoot(r.options.ClusterID, r.options.HostID)}, Incarnation: wire.InheritedIncarnation, IsRestoreUnchecked: true,
 		}
 		if r.EncodeRegistry != nil {
-			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups())
+			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups(), r.describeOmissions())
 			state.IsProtocol6Finalized = true // a restored cluster has no earlier release to roll back to
 		}
 		batch.PutHostState(state)

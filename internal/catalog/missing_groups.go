@@ -1,0 +1,63 @@
+package catalog
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A group is missing if its id may have been used, and no host has its data. InitialVoters would create it again, empty,
+// so the catalog records it as destroyed. A backup lists the ids that it omits. A catalog that has neither such a list
+// nor a copy of its predecessor takes every unknown id for missing. See journal/missing-groups.md.
+
+var errGroupMissing = errors.New("the group may have had data before this cluster was restored or its catalog was rebuilt, " +
+	"so InitialVoters (--groups) does not create it; run `termraft restore-group` (Host.RestoreGroup), " +
+	"or `termraft groups create` (Host.CreateGroup) for an empty group")
+
+// storeOmissions adds to a restored registry what its backups say about the groups that they lack.
+func (c *registryContent) storeOmissions(omissions storage.Omissions) {
+	c.HasUnlistedGroups = omissions.IsIncomplete
+	for _, id := range omissions.Groups {
+		c.RestoredGroups = append(c.RestoredGroups, report{Group: id, Members: Members{Term: omissions.MinTerm}, IsOmitted: true})
+	}
+}
+
+// applyOmission leaves the record pending until the fill ends, because another host may have a backup with the group.
+func (s *State) applyOmission(reported *report) {
+	if record := s.getGroup(reported.Group); s.IsCollectingHostReports && record.isUnused() {
+		record.IsMissing, record.MinTerm = true, reported.Term
+		s.putGroup(record)
+	}
+}
+
+// destroyOmittedGroups follows the end of a fill.
+func (s *State) destroyOmittedGroups() {
+	for _, id := range slices.Sorted(maps.Keys(s.decodedGroups)) {
+		if s.getGroup(id).IsMissing {
+			s.destroyMissingGroup(id)
+		}
+	}
+}
+
+// destroyMissingGroup records id as destroyed and reports true, unless the group exists or was requested.
+func (s *State) destroyMissingGroup(id wire.GroupID) bool {
+	previous := s.getGroup(id)
+	if previous.State != GroupPending || previous.RequestID != 0 {
+		return false
+	}
+	record := previous.beginGeneration(GroupDestroyed)
+	record.IsMissing = true
+	s.putGroup(record)
+	return true
+}
+
+// describeDestruction returns why the group of a destroyed record does not exist.
+func (r *GroupRecord) describeDestruction() error {
+	if r.IsMissing {
+		return errGroupMissing
+	}
+	return errGroupDestroyed
+}
