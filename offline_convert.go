@@ -104,6 +104,7 @@ func convertRecoveryOptions(source *RecoveryOptions) offline.RecoveryOptions {
 		Log: host.NewLogOptions(cmp.Or(source.FS, vfs.OS()), source.DataDir), UsedTerm: source.UsedTerm,
 		LostHosts: convertIDs[wire.HostID](source.LostHosts), TrustClock: source.TrustClock,
 		AcceptLoss: convertIDs[wire.GroupID](source.AcceptLoss), FinalizeUpgrade: source.FinalizeUpgrade,
+		SkippedHosts: convertIDs[wire.HostID](source.SkippedHosts),
 	}
 	for i := range source.Reports {
 		options.Reports = append(options.Reports, convertDataDirReport(&source.Reports[i]))

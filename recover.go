@@ -12,9 +12,12 @@ import (
 type RecoveryOptions struct {
 	// DataDir is the survivor's directory. Its host must not be running.
 	DataDir string
-	// LostHosts lists the hosts whose disks are given up, for all groups. Unless the catalog still has its majority,
-	// a recovered group waits for an answer from every other host of the cluster.
+	// LostHosts lists the hosts whose disks are given up, for all groups. A recovered group waits for an answer from
+	// every other host of the cluster.
 	LostHosts []HostID
+	// SkippedHosts lists silent hosts for which it does not wait. They keep their data and votes. The caller asserts that no
+	// recovered group has moved to them; otherwise two groups can serve. A repeated recovery replaces the list.
+	SkippedHosts []HostID
 	// Reports holds the result of [InspectDataDir] from each survivor, this one included. It is needed only if a group
 	// without a majority has several surviving members.
 	Reports []DataDirReport
@@ -112,7 +115,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // A directory without the recovered groups, such as a new disk, keeps its votes if it runs when each survivor starts.
 // Lost hosts that form a majority and reach no survivor cannot know that, so start the survivors first.
 //
-// A promoted replica serves only once the catalog, or else every host that is not in LostHosts, has confirmed that its
+// A promoted replica serves only once every host outside LostHosts and SkippedHosts has confirmed that its
 // group has not moved on. An empty data directory confirms nothing. If one of LostHosts still runs as a voter when the
 // survivor starts, the recovery has no effect on other hosts until the call is repeated.
 // [Status].Err names the hosts that it waits for; to

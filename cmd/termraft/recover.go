@@ -23,6 +23,8 @@ type recoverFlags struct {
 	usedTerm    uint64
 	trustClock  bool
 	isConfirmed bool
+
+	skippedHosts []termraft.HostID
 }
 
 func newRecoverCommand() *cobra.Command {
@@ -44,7 +46,7 @@ their copies until it serves, and then rejoin. Groups that still have a majority
 A group is refused, and stays unchanged, if a survivor has later entries than any usable replica.
 The other groups are still recovered. --accept-loss gives those entries up.
 
-A recovered group serves once the catalog, or else every host that --lost does not name, has confirmed
+A recovered group serves once every host outside --lost and --skip-hosts has confirmed
 that it has not moved. "termraft status" names the hosts that it waits for. To give up more of them,
 repeat the command with a longer --lost.
 
@@ -64,6 +66,7 @@ Exit codes: 0 recovered or nothing to do, 1 error or a refused group, 3 changes 
 	flags.Var(newDecimalListValue(&f.lostHosts), "lost", "`IDs` of the hosts whose disks are given up, comma-separated")
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
+	addSkipHostsFlag(command, &f.skippedHosts)
 	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
 	flags.Var(newDecimalListValue(&f.acceptLoss), "accept-loss",
 		"`IDs` of the refused groups that may continue without a survivor's later entries; the catalog is 0")
@@ -77,6 +80,7 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
 		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
 		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)), AcceptLoss: flags.acceptLoss, FinalizeUpgrade: flags.finalize,
+		SkippedHosts: flags.skippedHosts,
 	}
 	for i, path := range flags.reportPaths {
 		if err := readReport(path, &options.Reports[i]); err != nil {
@@ -202,6 +206,6 @@ func printRecoveryPlan(output *strings.Builder, plan *termraft.RecoveryPlan) {
 		}
 	}
 	if plan.AddsLostHosts {
-		fmt.Fprintln(output, "The directory records the lost hosts and the survivors, and changes no replica.")
+		fmt.Fprintln(output, "The directory records the lost, skipped and surviving hosts, and changes no replica.")
 	}
 }

@@ -16,6 +16,7 @@ import (
 type RecoveryOptions struct {
 	Log             wal.Options
 	LostHosts       []wire.HostID
+	SkippedHosts    []wire.HostID
 	Reports         []Report
 	UsedTerm        uint64
 	TrustClock      bool
@@ -103,8 +104,12 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	hasOtherSkippedHosts, err := catalog.RecordSkippedHosts(&state, options.SkippedHosts)
+	if err != nil {
+		return nil, err
+	}
 	plan.recovery.Registry = state.Registry
-	plan.AddsLostHosts = hasChanged && !changesReplicas
+	plan.AddsLostHosts = (hasChanged || hasOtherSkippedHosts) && !changesReplicas
 	return plan, plan.withdrawFences(&own.Log.Host.State, &state)
 }
 

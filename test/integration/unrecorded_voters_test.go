@@ -109,16 +109,28 @@ func TestRecoveryFindsAMoveOfWhichTheCatalogHasNotHeard(t *testing.T) {
 	})
 }
 
-func TestRecoveredGroupServesOnceASilentHostIsDeclaredLost(t *testing.T) {
-	runManagedDeployment(t, 5, func(c *directoryCluster) {
-		c.createGroup(1, 2, listHosts(1, 5)...)
-		c.addStoppedBystander()
-		c.stopHosts(4, 5)
-		c.recoverSurvivors([]hostID{3}, 4, 5)
-		time.Sleep(2 * recoveryBound)
-		c.expectNoAnswers(1, 3)
-		c.declareHostsLost(1, 6)
-		c.waitForCommands(3, 1, "first")
+func TestRecoveredGroupServesOnceASilentHostIsNamed(t *testing.T) {
+	runVariants(t, map[string]bool{"declared lost": false, "skipped": true}, func(t *testing.T, isSkipped bool) {
+		runManagedDeployment(t, 5, func(c *directoryCluster) {
+			c.createGroup(1, 2, listHosts(1, 5)...)
+			c.addStoppedBystander()
+			c.stopHosts(4, 5)
+			c.recoverSurvivors([]hostID{3}, 4, 5)
+			time.Sleep(2 * recoveryBound)
+			c.expectNoAnswers(1, 3)
+			if isSkipped {
+				c.stopHosts(3)
+				_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
+					DataDir: c.getDataDir(3), FS: c.disks[3], LostHosts: listHosts(4, 5), SkippedHosts: []hostID{6}, TrustClock: true,
+				})
+				c.checkError(err)
+				c.startHosts(3)
+			} else {
+				c.declareHostsLost(1, 6)
+			}
+			time.Sleep(recoveryBound)
+			c.waitForCommands(3, 1, "first")
+		})
 	})
 }
 
