@@ -9,7 +9,8 @@ and receives no packet. In (a) `init` must succeed, and in (b) it must not. The 
 
 After the network heals, the hosts refuse each other for their incarnations and log it. Halting at every such refusal is wrong, because a retired host
 that dials a healthy cluster causes one too. So a host halts its replicas only if it was empty at the start of this run, and more hosts of one other
-incarnation have reached it than its own cluster has had. It deletes nothing. The halt is not stored, so a restart ends it if the larger cluster was the retired one.
+incarnation have reached it than its own cluster has had, or more than half of its `Peers` have answered only for that one. It deletes nothing.
+The halt is stored, because a supervisor's restart would otherwise let the second cluster serve again. `adopt --confirm` ends it.
 A `remote` client compares the incarnation, so it never fails over to the second cluster.
 
 **What can be told apart** is fixed: [any host of `Peers` that answers](bug-init-misses-initialized-peers.md), and

@@ -15,8 +15,8 @@ peer has another incarnation, the host joins in these cases:
 | Evidence | Needed for |
 |---|---|
 | More than half of the other hosts in `Peers` answer with that incarnation, or all answer | A replaced disk without the catalog |
-| The catalog serves, and has declared none of the silent `Peers` lost | A seed that is emptied while another of three is down or decommissioned |
-| The catalog serves, and more hosts answer than `Peers` are silent | The same after `declare-lost` of that seed, and new hosts after a recovery |
+| The catalog serves, or a second host has the incarnation; and the cluster has declared none of the silent `Peers` lost | A seed that is emptied while another of three is down or decommissioned; a replaced disk in a healthy group while most hosts are down |
+| The same, and as many hosts answer as silent `Peers` are lost, but at least two | The same after `declare-lost` of that seed, and new hosts after a recovery |
 | An invitation, from [a call that adds the host](bug-sole-voter-cannot-add-empty-host.md) or from the run that checks a recovery | Every other case |
 
 Empty peers do not count towards the first row's majority: three empty hosts would otherwise join one retired sole voter, which the first
@@ -25,7 +25,13 @@ fix refused. An invitation is not stored, or a retired volume would repeat it. O
 Wrong guess: *a majority of `Peers` suffices.* Emptied hosts then joined one host with data although no group had a leader, and three tests
 of `init` and of wiped voters failed.
 
-**Cost.** Without the catalog and without most of its `Peers`, a replaced disk waits for `members add`, even if its group serves.
+Wrong guess: *without the catalog, only a majority of `Peers` may count.* That kept two retired hosts from capturing an empty one, but a replaced
+disk then waited for `members add` beside the healthy majority of its group, and four tests of availability failed. The empty host receives the same
+messages in both cases. Only the capture needs an operator's mistake, so the host joins, and [halts](bug-init-on-an-isolated-host.md) if most of its
+`Peers` then answer for another cluster.
+
+**Cost.** An empty host waits for `members add` if it reaches only one host with data, another of its `Peers` is silent, and the catalog is down or has
+declared that one lost.
 
 **Tests.** `test/integration/retired_cluster_test.go`.
 

@@ -25,7 +25,8 @@ bool no_capture = true;
 #ifdef NO_LOSS_CHECK
 #define IS_CATALOG_TRUSTED is_catalog_serving
 #else
-#define IS_CATALOG_TRUSTED (is_catalog_serving && (!(lost_hosts & SILENT_HOSTS) || COUNT(running_hosts) > COUNT(SILENT_HOSTS)))
+#define IS_CATALOG_TRUSTED (is_catalog_serving && (!(lost_hosts & SILENT_HOSTS) || \
+	(COUNT(running_hosts) >= 2 && COUNT(running_hosts) >= COUNT(lost_hosts & SILENT_HOSTS))))
 #endif
 
 inline toggle_host(host) {

@@ -61,7 +61,7 @@ type Agent struct {
 	isDeclaredLost, isDecommissioned bool
 	hasDisconnectedClone             bool
 
-	// secondClusterErr is why haltBesideLargerCluster has halted the replicas, or nil.
+	// secondClusterErr is why haltBesideSecondCluster has halted the replicas, or nil.
 	secondClusterErr error
 	// joinedAt is when this run has learned its incarnation.
 	now, startedAt, joinedAt, deadline time.Duration
@@ -112,6 +112,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	}
 	a.isDeclaredLost, a.isDecommissioned = a.stored.IsDeclaredLost, a.stored.IsDecommissioned
 	a.publishExclusion() // before the program can start a group
+	a.haltBesideSecondCluster()
 	if stored.WasIntactFormat1 && a.stored.IsNew {
 		a.registry.update(func(content *registryContent) { content.IsFromFormat1 = true })
 	}
@@ -160,7 +161,7 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 		a.maintainCatalogVoters()
 		a.maintainPlacement()
 	}
-	a.haltBesideLargerCluster()
+	a.haltBesideSecondCluster()
 	a.separateCopy()
 	a.disconnectClone()
 	a.publishClusterError()

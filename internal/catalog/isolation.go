@@ -55,9 +55,9 @@ func (a *Agent) describeIsolation() error {
 	first := a.getContact(hosts[0]).incarnation
 	agreeing := a.listContacts(func(c *contact) bool { return a.isRunning(c) && c.incarnation == first })
 	if len(agreeing) == len(hosts) {
-		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once a group has a leader and more than "+
-			"half of its Peers answer with data, or the catalog has one and has declared none of its silent Peers lost "+
-			"(remove those from --peers), "+
+		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once its catalog has a leader, "+
+			"or a group has one and a second host with data, or every peer, answers "+
+			"(remove hosts that it has declared lost from --peers), "+
 			"or `termraft members add` or `add-non-voter` adds it, even again; "+
 			"their status says whether the groups have lost their majority", hosts)
 	}

@@ -28,6 +28,8 @@ type Registry struct {
 	processes map[wire.HostID]process
 	// foreignHosts holds the incarnation of each host that was refused for it. It is nil unless the run began uninitialized.
 	foreignHosts map[wire.HostID]uint64
+	// hasNewForeignHost says that foreignHosts has yet to be compared with the known hosts.
+	hasNewForeignHost bool
 	// hasMetOriginal says that this run has admitted a host that is neither empty nor a copy.
 	hasMetOriginal bool
 	// uncheckedHosts lists the peers with peerRecord.IsUnchecked that have had a handshake since the agent's last step.
@@ -83,6 +85,8 @@ type registryContent struct {
 	// IsDeclaredLost and IsDecommissioned say that a peer has refused this directory for that reason.
 	IsDeclaredLost   bool `json:"declared_lost,omitempty"`
 	IsDecommissioned bool `json:"decommissioned,omitempty"`
+	// ExpectingHosts, if any, belong to another cluster with the same id, and keep the replicas halted until an adoption.
+	ExpectingHosts []wire.HostID `json:"expecting_hosts,omitempty"`
 	// IsFromFormat1 says that a new directory has not replaced a missing volume: it had no group in disk format 1.
 	IsFromFormat1 bool `json:"from_format_1,omitempty"`
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.

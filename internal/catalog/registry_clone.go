@@ -51,8 +51,8 @@ func (r *Registry) checkCloneStatus(host wire.HostID, g *handshakeInfo) error {
 
 func describeClone(host wire.HostID) error {
 	return fmt.Errorf("host %d is a copy that has run beside its original or without it, so it connects only to other copies; if it has "+
-		"only moved, or is to replace the original, stop it and any original, and run `termraft adopt` (AdoptDataDir) on it; "+
-		"with an empty data directory it joins too", host)
+		"only moved, or is to replace the original, stop it and any original, and run `termraft adopt --confirm` (AdoptDataDir) "+
+		"on it; with an empty data directory it joins too", host)
 }
 
 // disconnectClone ends the connections that the host had made before it was found to be a clone.

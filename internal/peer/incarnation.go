@@ -94,7 +94,7 @@ func (t *Table) RecordLostHosts(p *Peer, incarnation uint64, hosts []wire.HostID
 // isConfiguredCluster reports whether the running peers show that the cluster with incarnation serves, and is the configured one.
 func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 	var cluster joinEvidence
-	var runningCount, configuredMemberCount int
+	var runningCount, memberCount, configuredMemberCount int
 	silentHosts := slices.Clone(t.configuredPeers)
 	for _, p := range t.peers {
 		if !t.isRunning(p) {
@@ -105,6 +105,7 @@ func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 		if p.incarnation != incarnation {
 			continue
 		}
+		memberCount++
 		if slices.Contains(t.configuredPeers, p.Link.Host) {
 			configuredMemberCount++
 		}
@@ -118,9 +119,11 @@ func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 	if len(silentHosts) == 0 || 2*configuredMemberCount > len(t.configuredPeers) {
 		return cluster.hasQuorum
 	}
+	// A sole voter leads its group without any other host, even after its cluster has been retired.
+	isServing := cluster.isCatalogServing || cluster.hasQuorum && memberCount > 1
 	// The hosts that a cluster has declared lost may have begun its successor, unless they are the smaller part.
-	hasLostSilentHost := slices.ContainsFunc(silentHosts, func(host wire.HostID) bool { return slices.Contains(cluster.lostHosts, host) })
-	return cluster.isCatalogServing && cluster.hasListedLostHosts && (!hasLostSilentHost || runningCount > len(silentHosts))
+	lostHosts := slices.DeleteFunc(silentHosts, func(host wire.HostID) bool { return !slices.Contains(cluster.lostHosts, host) })
+	return isServing && cluster.hasListedLostHosts && (len(lostHosts) == 0 || runningCount >= max(2, len(lostHosts)))
 }
 
 // JoinUnlessDisputed takes incarnation, unless a running peer has a different one, or a peer has yet to answer.

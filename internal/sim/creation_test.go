@@ -100,11 +100,6 @@ func TestGroupsWorkWithoutTheCatalogsMajority(t *testing.T) {
 		}
 		s.requireCommits(s.hasIntactMajority)
 		s.wipeHosts(0, 6)
-		s.runFor(3 * electionTimeout)
-		if s.getHost(6).isInitialized {
-			s.fail("script", "host 6 has joined although only half of its Peers answer")
-		}
-		s.getHost(1).process.runner.agent.InviteHost(6) // as Group.AddMember does
 		s.waitForConvergence()
 		s.requireMembershipChange(s.group, wire.MembershipChange{Kind: wire.ChangeAdd, Host: 7, Replaces: 1})
 		s.commitEntries(7, 3)

@@ -122,11 +122,7 @@ func TestGroupsWorkWhileTheCatalogHasNoMajority(t *testing.T) {
 			commitThrough(9)
 			c.stopHosts(6)
 			c.wipeHosts(8)
-			c.startHosts(8) // the only host in its Peers is down
-			time.Sleep(recoveryBound)
-			expectMessage(c.T, c.hosts[8].GetCatalogStatus().Err, "`termraft members add`")
-			commitThrough(7)
-			c.checkError(c.getGroup(7, 1).AddMember(c.Context(), 8))
+			c.startHosts(8)
 			c.waitForMembers(1, 7, 8, 9)
 
 			c.stopHosts(7)

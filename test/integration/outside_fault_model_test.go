@@ -100,6 +100,15 @@ func TestEmptiedHostThatWasInitializedAgainHaltsWhenItsClusterReachesIt(t *testi
 		expectMessage(c.T, c.getGroup(1, 1).Status().Err, "hosts [2 3] expect it in another cluster")
 		expectError(c.T, c.getGroup(1, 1).ReadBarrier(c.Context()), termraft.ErrHalted)
 		c.expectStoredCommands(1, "in the second cluster")
+		expectMessage(c.T, c.getGroup(1, 1).Status().Err, "hosts [2 3] expect it in another cluster") // after a restart without them
+		c.expectNoAnswers(1, 1)
+
+		c.stopHosts(1)
+		c.adoptHosts(1)
+		c.startHosts(1)
+		c.waitForVoters(1)
+		c.commitCommand(1, 1, "adopted")
+		c.expectCommandsOn([]hostID{1}, 1, "in the second cluster", "adopted")
 	})
 }
 
@@ -124,5 +133,26 @@ func TestEmptyHostThatJoinedARetiredClusterHaltsWhenItsClusterReachesIt(t *testi
 		expectError(c.T, retired.getGroup(2, 1).ReadBarrier(c.Context()), termraft.ErrHalted)
 		retired.expectStoredCommands(2, "in the retired cluster")
 		c.expectCommandsEverywhere("first", "second")
+	})
+}
+
+// Both clusters have had seven hosts. Host 7 first sees the same as in TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog.
+func TestEmptyHostThatJoinedTwoRetiredHostsHaltsWhenMostOfItsPeersAnswer(t *testing.T) {
+	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+		c.commitCommand(5, 1, "in the retired cluster")
+		c.stopAllHosts()
+		retired5, retired6 := c.cloneDisk(5), c.cloneDisk(6)
+		c.wipeHosts(c.hostIDs...)
+		c.deployGroups(placement{1: {5, 6, 7}, 2: {1, 2, 3}})
+		c.stopAllHosts()
+		c.wipeHosts(7)
+		c.disks[5], c.disks[6] = retired5, retired6
+		c.startHosts(5, 6, 7)
+		c.waitForCommands(7, 1, "first", "in the retired cluster")
+		c.startHosts(1, 2, 3, 4)
+		time.Sleep(recoveryBound)
+		c.commitCommand(1, 2, "second")
+		expectError(c.T, c.getGroup(7, 1).ReadBarrier(c.Context()), termraft.ErrHalted)
+		c.expectStoredCommands(7, "first", "in the retired cluster")
 	})
 }

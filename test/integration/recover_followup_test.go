@@ -39,10 +39,6 @@ func TestDecommissionReplacesTheLostVotersOfAPinnedGroup(t *testing.T) {
 
 		c.hostIDs = listHosts(1, 5)
 		c.startHosts(4, 5)
-		time.Sleep(recoveryBound)
-		expectMessage(c.T, c.hosts[4].GetCatalogStatus().Err, "remove those from --peers")
-		c.hostIDs = []hostID{1, 4, 5}
-		c.restartHosts(4, 5)
 		c.waitForVoters(4, 5)
 		for _, id := range []hostID{2, 3} {
 			c.checkError(c.hosts[1].DecommissionHost(newTimeout(c.T, time.Minute), id))

@@ -148,21 +148,28 @@ func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
 }
 
 // Host 7 sees the same as beside two hosts of a retired cluster. See journal/bug-retired-sole-voter.md.
-func TestEmptiedVoterWaitsBesideAMinorityOfItsPeers(t *testing.T) {
-	runVariants(t, map[string]func(*directoryCluster){
-		"until a majority answers": func(c *directoryCluster) { c.startHosts(3, 4) },
-		"until a call adds it":     func(c *directoryCluster) { c.checkError(c.getGroup(5, 1).AddMember(c.newContext(), 7)) },
-	}, func(t *testing.T, endWait func(*directoryCluster)) {
-		runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
-			c.stopHosts(1, 2, 3, 4, 7)
-			c.wipeHosts(7)
-			c.startHosts(7)
-			time.Sleep(recoveryBound)
-			c.expectNoAnswers(1, 7)
-			expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
-			c.commitCommand(5, 1, "second")
-			endWait(c)
-			c.waitForCommands(7, 1, "first", "second")
-		})
+func TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog(t *testing.T) {
+	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+		c.stopHosts(1, 2, 3, 4, 7)
+		c.wipeHosts(7)
+		c.startHosts(7)
+		c.waitForCommands(7, 1, "first")
+	})
+}
+
+// Hosts 1 to 4 may have begun the successor of the cluster that has declared them lost.
+func TestEmptiedVoterWaitsBesideFewerHostsThanItsLostPeers(t *testing.T) {
+	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+		c.stopHosts(1, 2, 3, 4)
+		c.checkError(c.hosts[5].RebuildCatalog(c.newContext(), 1, 2, 3, 4))
+		time.Sleep(recoveryBound)
+		c.wipeHosts(7)
+		c.startHosts(7)
+		time.Sleep(recoveryBound)
+		c.expectNoAnswers(1, 7)
+		expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
+		c.commitCommand(5, 1, "second")
+		c.checkError(c.getGroup(5, 1).AddMember(c.newContext(), 7))
+		c.waitForCommands(7, 1, "first", "second")
 	})
 }
