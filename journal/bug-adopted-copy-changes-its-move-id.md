@@ -9,5 +9,3 @@
   directory still derives the id, and `adopt` does not clear damage.
 - **Cost.** One synced write in the first `Open` of a moved copy.
 - **Tests.** `TestCopyThatIsAdoptedAfterACrashAnnouncesTheSameMoveID`, `TestCopyThatCrashesAfterItsFirstHandshakeRejoinsItsMovedCluster`.
-
-**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

@@ -21,5 +21,3 @@ processes, and overwrite a history id at each handshake.
 
 **Rejected.** Always deriving the id: an intact image at the same address would pass for the moved directory. Delaying handshakes until the
 loop's first write: a slow disk would use up the time in which a host waits for witnesses of a rollback.
-
-**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).

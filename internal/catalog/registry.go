@@ -103,6 +103,10 @@ type registryContent struct {
 	PeersHash uint64 `json:"peers_hash,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.
 	DirectoryToken uint64 `json:"token,omitempty"`
+	// Moves holds the directory's moves to its branch.Depth and to the next one, by depth. It is replaced, never modified.
+	Moves map[int]directoryMove `json:"moves,omitempty"`
+	// PreparedMoveID is the id of a move that is not stored in Moves yet. See PrepareMove.
+	PreparedMoveID uint64 `json:"prepared_move,omitempty"`
 	// HasMoved says that an earlier release has stored a new Address while the replicas kept their ids.
 	HasMoved bool `json:"moved,omitempty"`
 	// IsAdopted says that the next run keeps the replica ids, and IsRejoining that it replaces them, whatever its address.
@@ -161,6 +165,8 @@ type peerRecord struct {
 	// HistoryID is from the peer's last handshake, and MetInHistoryID is the one that this host had then.
 	HistoryID      uint64 `json:"history,omitempty"`
 	MetInHistoryID uint64 `json:"met_in,omitempty"`
+	// Move is from the peer's last handshake that had one.
+	Move peerMove `json:"move,omitzero"`
 	// State is empty unless a catalog has sent the peer's record.
 	State HostState `json:"state,omitempty"`
 	Exclusion
@@ -205,6 +211,9 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 		r.foreignHosts = map[wire.HostID]uint64{}
 	}
 	r.compareAddresses()
+	if r.adoptionErr == nil {
+		r.content.PreparedMoveID = 0
+	}
 	return r, err
 }
 

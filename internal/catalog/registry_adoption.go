@@ -56,7 +56,8 @@ func updateStoredRegistry(state *wire.HostState, change func(*registryContent)) 
 func AdoptDirectory(state *wire.HostState) (hasChanged bool) {
 	return state.Incarnation != 0 && updateStoredRegistry(state, func(c *registryContent) {
 		c.IsAdopted, c.IsRejoining, c.IsClone, c.HasMoved = true, false, false, false
-		c.ExpectingHosts = nil
+		c.ExpectingHosts, c.Moves = nil, nil
+		c.forgetPeerMoves(0)
 	}) == nil
 }
 

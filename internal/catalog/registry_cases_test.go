@@ -190,6 +190,17 @@ var copyCases = []addressCase{
 			n.stopHosts(n.listeners["b3"])
 			return n.startHost(3, images[3], startOptions{address: "b3", peers: seedsAtB}), member
 		}},
+	{"an adopted image from before a move of all hosts replaces the moved directory", "a peer has met another move of it", outcomeApart,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			member = n.startHosts(images, "b", 1, 2, 3)
+			n.stopHosts(n.listeners["b3"])
+			return n.startHost(3, adoptImage(images[3]), startOptions{address: "b3", peers: seedsAtB}), member
+		}},
+	{"a drill from before a move gets the moved cluster's Peers", "a peer has met another move of it", outcomeApart,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			image, member := startDrillBeforeMove(n, images)
+			return n.startHost(3, image, startOptions{address: "c3", peers: formatPeers("b", 1, 2)}), member
+		}},
 	{"a drill from before a move gets those Peers and a new address", "a new address", outcomeWaits,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			image, member := startDrillBeforeMove(n, images)

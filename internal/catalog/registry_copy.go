@@ -37,7 +37,7 @@ func (r *Registry) compareAddresses() {
 	}
 	if hasLeftPeers {
 		c.markAsCopy()
-		c.Branch.IsPending = true
+		r.beginMove()
 	} else if c.IsAdopted {
 		c.Branch = c.Branch.reopen()
 	}

@@ -31,6 +31,8 @@ type handshakeInfo struct {
 	ProbedAddress string `json:"probed,omitempty"`
 	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed.
 	IsAddressUnconfirmed bool `json:"unconfirmed,omitempty"`
+	// Moves is that of registryContent.
+	Moves map[int]directoryMove `json:"moves,omitempty"`
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
@@ -46,7 +48,7 @@ func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: currentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
-		IsAddressUnconfirmed: r.isAddressUnconfirmed,
+		IsAddressUnconfirmed: r.isAddressUnconfirmed, Moves: r.content.Moves,
 	}
 }
 
@@ -81,6 +83,9 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if err := r.checkCloneStatus(host, &g); err != nil {
 		return err
 	}
+	if err := r.checkMove(host, &g); err != nil {
+		return err
+	}
 	isNewProcess := !r.hasAdmitted(host, g.getProcess())
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
@@ -90,6 +95,7 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	}
 	r.recordHistory(host, &g)
 	r.compareCopyStatus(&g)
+	r.recordMove(host, &g)
 	r.storeAnnouncedAddress(host, &g, isNewProcess)
 	return nil
 }

@@ -117,6 +117,11 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	if err = h.loadRegistry(&stored.State); err != nil {
 		return errors.Join(err, config.Listener.Close())
 	}
+	if h.Registry.PrepareMove(stored) {
+		if err = store.StoreHostState(stored); err != nil {
+			return errors.Join(fmt.Errorf("record the move of Config.DataDir %q: %w", config.DataDir, err), config.Listener.Close())
+		}
+	}
 	hasNewHistory := h.Registry.BeginHistory(stored)
 	limits := loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes)
 	limits.StreamRetention, limits.StreamRetentionBytes = config.ChangeStreamRetention, config.ChangeStreamBytes

@@ -11,7 +11,7 @@ import (
 )
 
 const lostMajorityAdvice = "start each host on the directory that it used last, and mount any missing volumes; " +
-	"otherwise stop the hosts whose directories were copied or have new addresses, and run `termraft adopt` (AdoptDataDir) " +
+	"otherwise stop the hosts whose directories were copied or have new addresses, and run `termraft adopt --confirm` (AdoptDataDir) " +
 	"on those; as the last resort, recover the group from the remaining replicas"
 
 var leaderlessErrors = [...]error{
@@ -43,7 +43,7 @@ func (l *Loop) getStatusError(r *replica) error {
 		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 && r.raft.IsLeaderOverdue() {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
 				"start hosts %v on their restored directories; if such a directory was copied or has a new address, and is "+
-				"the current one, stop its host and run `termraft adopt` (AdoptDataDir) first; if it is lost for good, "+
+				"the current one, stop its host and run `termraft adopt --confirm` (AdoptDataDir) first; if it is lost for good, "+
 				"start its host on a new restore of the backup, and keep both that and any directory that it has used since; "+
 				"return to that one only if the catalog has no majority and all groups of that host commit without it; "+
 				"empty this host instead only if all its groups commit without it", hosts)

@@ -58,6 +58,7 @@ var wholeHostDefects = []defect{
 		"if c.ExpectingHosts == nil {", "if len(r.foreignHosts) == 0 || c.ExpectingHosts == nil {",
 	},
 	{"captured host ignores most of its Peers", "catalog/registry_foreign.go", "2*configuredCount", "0*configuredCount"},
+	{"second adopted copy joins a moved cluster", "catalog/registry_handshake.go", "r.recordMove(host, &g)", ""},
 	{"copy of a moved cluster joins it", "catalog/registry_branch.go", "if !c.IsCopy || c.IsNew", "if true || c.IsNew"},
 	{"copy's watermarks outdate its original", "peer/rollback.go", "own.directory = wire.DirectoryID(t.environment.DrawID()) | 1", ""},
 	{"adoption keeps the copy's directory id", "storage/adopt.go", "stored.State.Directory = stored.State.AdoptedDirectory", ""},

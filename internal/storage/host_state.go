@@ -29,6 +29,16 @@ func FinalizeUpgrade(options wal.Options) error {
 	return errors.Join(log.Write(&batch), log.Close())
 }
 
+// StoreHostState makes stored.State durable before the loop has started. It acknowledges no loss.
+func (s *Storage) StoreHostState(stored *wire.StoredHost) error {
+	if stored.Loss != wire.LossNone {
+		var batch wal.Batch
+		batch.PutHostStateKeepingLoss(stored.State)
+		return s.Log.Write(&batch)
+	}
+	return writeHostState(s.Log, stored, func(*wire.StoredHost) error { return nil })
+}
+
 // UpdateHostStateOfCopy is UpdateHostState for a directory that may be a file copy, which the next start still detects.
 func UpdateHostStateOfCopy(options wal.Options, change func(*wire.HostState) error) error {
 	log, stored, err := wal.Open(options)
