@@ -8,6 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -51,6 +52,9 @@ func (o *AdoptOptions) adoptDirectory() error {
 	case o.Rejoin:
 		return storage.UpdateHostStateOfCopy(log, catalog.RecordRejoin)
 	case o.NewClusterID != "":
+		if err := transport.CheckClusterID(o.NewClusterID); err != nil {
+			return err
+		}
 		// The adoption comes last, so that an interruption leaves no copy with votes in the original cluster.
 		if err := storage.ReplaceClusterID(log, o.NewClusterID, catalog.RecordClusterChange); err != nil {
 			return err

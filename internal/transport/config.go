@@ -95,10 +95,18 @@ func CheckAddress(address string, plaintextMustBeLoopback bool) error {
 
 func (c *Config) isLoopbackOnly() bool { return c.TLS == nil && !c.InsecurePlaintext }
 
+// CheckClusterID fails unless a handshake can carry id.
+func CheckClusterID(id string) error {
+	if id == "" || len(id) > maxClusterIDBytes {
+		return fmt.Errorf("ClusterID has %d bytes, expected 1 to %d", len(id), maxClusterIDBytes)
+	}
+	return nil
+}
+
 func (c *Config) checkFields() error {
-	switch {
-	case c.ClusterID == "" || len(c.ClusterID) > maxClusterIDBytes:
-		return fmt.Errorf("ClusterID has %d bytes, expected 1 to %d", len(c.ClusterID), maxClusterIDBytes)
+	switch err := CheckClusterID(c.ClusterID); {
+	case err != nil:
+		return err
 	case c.HostID == 0:
 		return errors.New("HostID is 0, expected a positive number")
 	case c.Listener == nil:

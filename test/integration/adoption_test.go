@@ -99,7 +99,9 @@ func TestCopyThatHasANewClusterIDServesApartFromItsOriginal(t *testing.T) {
 		drill := c.takeImages()
 		delete(drill.addresses, 3)
 		drill.disks[2] = drill.disks[2].(*vfs.Memory).CloneWithNewIdentity()
-		options := termraft.AdoptOptions{DataDir: drill.getDataDir(1), FS: drill.disks[1], NewClusterID: c.clusterID}
+		options := termraft.AdoptOptions{DataDir: drill.getDataDir(1), FS: drill.disks[1], NewClusterID: strings.Repeat("x", 1025)}
+		expectMessage(c.T, termraft.AdoptDataDirWithOptions(options), "has 1025 bytes")
+		options.NewClusterID = c.clusterID
 		for range 2 {
 			expectMessage(c.T, termraft.AdoptDataDirWithOptions(options), "that of the original cluster")
 			drill.adoptHostsWithOptions(termraft.AdoptOptions{NewClusterID: "drill"}, 1, 2)
