@@ -68,6 +68,7 @@ func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
 		time.Sleep(electionTimeout)
 		c.stopHosts(1)
 		c.checkError(c.getGroup(3, 1).AddMember(c.newContext(), 2))
+		time.Sleep(electionTimeout) // AddMember returns before host 2 has the entry
 		c.wipeHosts(3)
 		c.stopHosts(2)
 		reports := c.inspectHosts(1, 2)
