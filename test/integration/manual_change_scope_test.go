@@ -223,3 +223,19 @@ func TestDecommissionThatLacksOnlyARemovedHostNamesTheNextCommand(t *testing.T) 
 		c.checkError(<-result)
 	})
 }
+
+func TestRemovalFromAllGroupsFailsWhileARecordedMoveMayStillAddTheHost(t *testing.T) {
+	runManagedDeployment(t, 9, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+		time.Sleep(recoveryBound)
+		c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{VoterCount: 4}))
+		c.partitionHosts(listHosts(7, 9), listHosts(1, 6))
+		var status termraft.PlacementStatus
+		c.waitWithin(recoveryBound, "the move is recorded", func() bool {
+			status, _ = c.hosts[1].DescribePlacement(c.newContext()) // it is empty after an error
+			return len(status.ActiveMoves) == 1
+		})
+		result := c.requestChange(1, fmt.Sprint("remove-member?groups=all&timeout=2s&host=", status.ActiveMoves[0].Add), http.StatusConflict)
+		expectTrue(c.T, strings.Contains(fmt.Sprint(result.Failures), "may still add host"), "Failures is %v", result.Failures)
+	})
+}
