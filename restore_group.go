@@ -33,6 +33,7 @@ type GroupRestoreOptions struct {
 // [ErrInvalidBackup]. The group has higher terms than any earlier one with its id, and uses the indexes after the backup's
 // again. A replica of an earlier one never joins it. A group that was managed is managed again, with as many
 // voters as Voters lists, if that is set. A backup of another cluster fails with [ErrInvalidChange], unless AllowOtherCluster is set.
+// One of a finalized cluster fails with [ErrUpgradeNotFinalized] until [Host.FinalizeUpgrade].
 //
 // All voters must run, and start the group as for [Host.CreateGroup]. After [Host.ForceDestroyGroup], the call waits for
 // every host as that one does, and refuses to leave out a majority of the old voters, unless they were declared lost. It

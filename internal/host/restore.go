@@ -46,6 +46,11 @@ func (h *Host) StageGroup(
 	if err := h.checkBackupCluster(&reader.Header); err != nil && !allowsOtherCluster {
 		return nil, newOtherClusterError(err)
 	}
+	if reader.Header.IsProtocol6Finalized {
+		if err := h.RequireProtocol6(ctx); err != nil {
+			return nil, fmt.Errorf("the backup is of a finalized cluster, whose state the previous release may not understand: %w", err)
+		}
+	}
 	staged, err := h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
 	if err != nil || allowsOtherCluster {
 		return staged, err

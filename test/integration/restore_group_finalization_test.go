@@ -1,0 +1,35 @@
+package termraft_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// The previous release cannot read a state that a program has changed since the finalization, such as the scheduler's.
+func TestRestoreGroupOfAFinalizedBackupRequiresTheFinalization(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3), 2: listHosts(1, 3)}, func(original *directoryCluster) {
+		finalized := original.takeBackup(1, termraft.BackupOptions{})
+		c := original.startUnfinalizedCluster(finalized)
+		unfinalized := c.takeBackup(1, termraft.BackupOptions{})
+		c.usesCallback = true
+		c.restartHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		for _, id := range []groupID{1, 2} {
+			c.checkError(c.hosts[1].DestroyGroup(c.newContext(), id))
+		}
+		restoreGroup := func(id groupID, backup []byte) error {
+			options := termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true}
+			_, err := c.hosts[1].RestoreGroup(c.newContext(), id, bytes.NewReader(backup), options)
+			return err
+		}
+		err := restoreGroup(1, finalized)
+		expectError(c.T, err, termraft.ErrUpgradeNotFinalized)
+		expectMessage(c.T, err, "finalize-upgrade")
+		c.checkError(restoreGroup(2, unfinalized))
+		c.checkError(c.hosts[1].FinalizeUpgrade(c.newContext()))
+		c.checkError(restoreGroup(1, finalized))
+		c.expectCommands(1, 1, "first")
+	})
+}
