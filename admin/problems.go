@@ -140,6 +140,10 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 			findings = append(findings, finding{kind: kind, summary: summary, member: b.status.HostID})
 		}
 	}
+	if replica.Removed && len(replica.Members) == 0 && replica.Err != nil {
+		summary := fmt.Sprintf("This host has no data of the group: %.*s", maxSummaryRunes, replica.Err)
+		return []finding{{kind: ProblemRemoved, summary: summary, cause: replica.Err}}
+	}
 	if replica.Removed {
 		return []finding{{kind: ProblemRemoved, summary: "This host was removed and still holds the data"}}
 	}

@@ -38,7 +38,7 @@ the lost hosts had are lost, even if they were committed. Without --confirm noth
   1. Stop the surviving hosts. Keep the lost hosts down until step 4.
   2. With several survivors, run "termraft inspect --json" on each, and give all reports to all.
   3. Run recover with the same --lost and --report on each survivor, then start them.
-  4. Start the lost hosts with their usual IDs and empty data directories. They rejoin by themselves.
+  4. Once they are ready, start the lost hosts with their usual IDs and empty data directories.
 
 For each group, the survivor with the newest log becomes the only voter. The other survivors keep
 their copies until it serves, and then rejoin. Groups that still have a majority are not changed.
@@ -53,8 +53,8 @@ repeat the command with a longer --lost.
 A lost host that returns with its old directory keeps its data, but gives up its votes in all its
 groups when it first reaches a survivor, and does not rejoin the recovered groups.
 
-Exit codes: 0 recovered or nothing to do, 1 error or a refused group, 3 changes await --confirm,
-4 the directory is in use.`,
+Exit codes: 0 the plan is stored or there is nothing to do, 1 error or a refused group,
+3 changes await --confirm, 4 the directory is in use.`,
 		Example: `  termraft recover --data-dir host-1 --lost 2,3
   termraft recover --data-dir host-1 --lost 2,3 --trust-clock --confirm
   termraft recover --data-dir host-1 --lost 3,4,5 --report host-1.json --report host-2.json --used-term 17 --confirm`,
@@ -75,6 +75,12 @@ Exit codes: 0 recovered or nothing to do, 1 error or a refused group, 3 changes 
 	command.MarkFlagsOneRequired("lost", "report")
 	return command
 }
+
+const storedRecoveryText = `The plan is stored, but no group is recovered until the running hosts have confirmed it.
+Start the survivors. Once "termraft status --wait ready" succeeds on them, start the lost hosts with empty data directories.`
+
+const refusedGroupsText = `Resolve the refused groups before you start a lost host. One that has rejoined is a survivor:
+stop it too, pass its report, and omit it from --lost.`
 
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
@@ -106,7 +112,10 @@ func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	err := flags.printResult(command, result, func(output *strings.Builder) {
 		printRecoveryPlan(output, &plan)
 		if result.Changed {
-			fmt.Fprintln(output, "Recovered. Start the survivors, then the lost hosts with empty data directories.")
+			fmt.Fprintln(output, storedRecoveryText)
+		}
+		if refusalErr != nil {
+			fmt.Fprintln(output, refusedGroupsText)
 		}
 	})
 	if err == nil && hasChanges && !flags.isConfirmed {

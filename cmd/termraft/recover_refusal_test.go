@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -27,5 +28,9 @@ func TestRecoverCommandRefusesOneGroupUntilItsLossIsAccepted(t *testing.T) {
 	arguments := []string{"recover", c.getDataFlag(1), "--lost=2,3", "--report=" + path, "--trust-clock", "--confirm"}
 	runOfflineCommand(t, exitFailure, "promote 299 groups", arguments...)
 	runOfflineCommand(t, exitFailure, "--accept-loss 7", append(arguments, "--accept-loss=8")...)
-	runOfflineCommand(t, 0, "promote 1 groups", append(arguments, "--accept-loss=7")...)
+	runOfflineCommand(t, exitFailure, "before you start a lost host", arguments...)
+	output := string(runOfflineCommand(t, 0, "promote 1 groups", append(arguments, "--accept-loss=7")...))
+	if expected := "no group is recovered until the running hosts have confirmed it"; !strings.Contains(output, expected) {
+		t.Errorf("the output is %q, expected it to contain %q", output, expected)
+	}
 }
