@@ -15,4 +15,5 @@ the branch, and is no copy. No original can run there.
 
 **Rejected.** Letting the renamed hosts confirm each other: the hosts of a drill with the original's names can do that too.
 
-**Replaced.** This mechanism is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).
+A rename now [needs a command](clones-and-copies.md#a-command-instead-of-the-inference). Wrong guess: *that replaces this mechanism.* Adopted seeds
+still count as copies, and refused the later hosts again. Every directory that leaves all its `Peers` now stores its previous address, without resolving it.

@@ -165,7 +165,7 @@ previous address.
 
 `RejoinAtNewAddress` restores the move without a command. It is off by default, because a copy that has it writes to the original.
 
-The detection of renames and swaps, and the replacement of replica ids at the first handshake with an unmoved host are deleted: each
+A host's own detection of renames and swaps, and the replacement of replica ids at the first handshake with an unmoved host are deleted: each
 decided a case that now waits for the operator. Three rules stay, because the command does not replace them. A copy that announces its original's address
 has no new address. Earlier releases told operators to run `adopt` for a drill, so adopted copies still ignore their stored addresses. And existing drills
 are kept apart only by their stored branch.

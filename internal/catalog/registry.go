@@ -99,6 +99,8 @@ type registryContent struct {
 	ListenAddress string `json:"listen_address,omitempty"`
 	// Process is RegistryConfig.Process of the last run.
 	Process uint64 `json:"process,omitempty"`
+	// FormerName is set from a move until the host meets one that has stayed. The move may be only a rename.
+	FormerName formerName `json:"former_name,omitzero"`
 	// PeersHash is that of the last Peers that were not in doubt.
 	PeersHash uint64 `json:"peers_hash,omitempty"`
 	// DirectoryToken is drawn for an empty directory, so only its copies have the same. That of an older one is zero.

@@ -62,7 +62,9 @@ func (r *Registry) handleAddressProbe(host wire.HostID, g *handshakeInfo) {
 	if r.checkAdmission(host, g) != nil {
 		return
 	}
-	r.confirmAddress(g.ProbedAddress)
+	if g.ProbedAddress == r.config.Address {
+		r.confirmAddress(g.ProbedAddress)
+	}
 	if g.IsAddressUnconfirmed {
 		r.sendAddressProbe(host, g.Address, false)
 	}

@@ -38,6 +38,19 @@ func startBesideSeeds(o startOptions) func(*registryNetwork, imageSet) (subject,
 	}
 }
 
+// renameSeeds adopts the seeds, starts them at b1 to b3, and lets them have a leader. hasAlias keeps a1 to a3 valid.
+func renameSeeds(n *registryNetwork, images imageSet, hasAlias bool) (last *registryProcess) {
+	for host := wire.HostID(1); host <= 3; host++ {
+		options := startOptions{address: seedsAtB[host], peers: seedsAtB}
+		if hasAlias {
+			options.alias = seedsAtA[host]
+		}
+		last = n.startHost(host, adoptImage(images[host]), options)
+	}
+	n.electLeader()
+	return last
+}
+
 // startWithoutSeeds starts hosts 4 and 5 at their addresses, with Peers at which no host answers.
 func startWithoutSeeds(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 	return n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB}),
@@ -96,6 +109,24 @@ var moveCases = []addressCase{
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
 			images[4] = adoptImage(images[4])
 			return startBesideSeeds(startOptions{address: "b4", peers: seedsAtA})(n, images)
+		}},
+	{"the seeds are renamed, and another host starts later", "it reaches them at their previous addresses", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			return renameSeeds(n, images, true), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtA})
+		}},
+	{"the seeds are renamed in all Peers, and another host starts later", "each reaches the other at its previous address", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			return renameSeeds(n, images, true), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB})
+		}},
+	{"a moved cluster's seeds are renamed, and another host starts later", "each reaches the other at its previous address", outcomeKeepsIDs,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			n.startHosts(images, "c", 1, 2, 3, 4)
+			images = n.stopHosts()
+			for host, address := range formatPeers("c", 1, 2, 3) {
+				subject = n.startHost(host, adoptImage(images[host]), startOptions{address: seedsAtB[host], peers: seedsAtB, alias: address})
+			}
+			n.electLeader()
+			return subject, n.startHost(4, images[4], startOptions{address: "c4", peers: seedsAtB})
 		}},
 	{"two hosts swap addresses, and Peers lists both", "a new address", outcomeWaits,
 		startBesideSeeds(startOptions{address: "a5", peers: map[wire.HostID]string{1: "a1", 4: "a5", 5: "a4"}})},
@@ -172,6 +203,10 @@ var copyCases = []addressCase{
 			images = n.stopHosts()
 			member = n.startHosts(images, "c", 1, 2, 3)
 			return n.startHost(4, images[4], startOptions{address: "b4", advertised: "c4", peers: seedsAtB}), member
+		}},
+	{"an original dials a drill", "no peer reaches it at its previous addresses", outcomeApart,
+		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {
+			return renameSeeds(n, images, false), n.startHost(4, images[4], startOptions{address: "a4", peers: seedsAtB})
 		}},
 	{"a drill is renamed, and gets the original's Peers", "it has had a leader among copies", outcomeApart,
 		func(n *registryNetwork, images imageSet) (subject, member *registryProcess) {

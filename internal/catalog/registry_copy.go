@@ -35,6 +35,12 @@ func (r *Registry) compareAddresses() {
 	if !r.isAddressUnconfirmed {
 		c.PeersHash = peersHash
 	}
+	if r.hasNewAddress || c.IsAdopted {
+		c.FormerName = formerName{}
+	}
+	if hasLeftPeers && r.hasNewAddress && !c.Branch.IsPending && r.incarnation != 0 {
+		c.FormerName = formerName{Address: previous, Depth: c.Branch.Depth}
+	}
 	if hasLeftPeers {
 		c.markAsCopy()
 		r.beginMove()
@@ -85,6 +91,9 @@ func (r *Registry) compareCopyStatus(g *handshakeInfo) {
 	wasCopy := r.content.IsCopy
 	r.content.IsCopy = !r.hasMetOriginal && (r.content.IsCopy || r.content.IsNew && g.IsCopy)
 	if r.content.joinBranch(g, wasCopy) || r.content.IsCopy != wasCopy {
+		if r.content.Branch == (branch{Depth: r.content.FormerName.Depth}) {
+			r.content.FormerName = formerName{}
+		}
 		r.contacts = nil
 		r.revision++
 		r.config.OnChange()

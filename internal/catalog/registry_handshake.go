@@ -31,8 +31,9 @@ type handshakeInfo struct {
 	ProbedAddress string `json:"probed,omitempty"`
 	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed.
 	IsAddressUnconfirmed bool `json:"unconfirmed,omitempty"`
-	// Moves is that of registryContent.
-	Moves map[int]directoryMove `json:"moves,omitempty"`
+	// FormerName and Moves are those of registryContent.
+	FormerName formerName            `json:"former_name,omitzero"`
+	Moves      map[int]directoryMove `json:"moves,omitempty"`
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
@@ -48,7 +49,7 @@ func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: currentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
-		IsAddressUnconfirmed: r.isAddressUnconfirmed, Moves: r.content.Moves,
+		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
 	}
 }
 
@@ -79,7 +80,7 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if err := r.probePreviousAddress(host, &g); err != nil {
 		return err
 	}
-	isUnconfirmed := r.checkOwnAddress(&g)
+	isUnconfirmed := r.checkOwnAddress(host, &g)
 	if err := r.checkCloneStatus(host, &g); err != nil {
 		return err
 	}

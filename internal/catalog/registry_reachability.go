@@ -8,9 +8,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// A host cannot tell where its own address leads, since a copy may announce the address of its original. So if all its
-// Peers are new, a peer dials that address, and the host counts as unmoved only if that reaches its process.
-// See journal/clones-and-copies.md.
+// A host cannot tell where its own address leads: the image of a machine resolves its original's name to itself, and a
+// copy may announce the address of its original. So a peer dials the address that the directory had before, and the
+// host counts as unmoved only if that reaches its process. See journal/clones-and-copies.md.
+
+// formerName is the address that a moved or renamed directory had, with its branch.Depth of that time.
+type formerName struct {
+	Address string `json:"address"`
+	Depth   int    `json:"depth,omitempty"`
+}
 
 // hasStayedAt reports whether the sender is a host of the cluster with depth, and is not in doubt about that.
 func (g *handshakeInfo) hasStayedAt(depth int) bool {
@@ -28,26 +34,35 @@ func hashPeers(peers map[wire.HostID]string) uint64 {
 // the answer. It fails if this host might take the sender's original for the sender.
 func (r *Registry) probePreviousAddress(host wire.HostID, g *handshakeInfo) error {
 	own := r.buildHandshakeInfo()
+	probe := func(address string) {
+		request := encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
+		for _, answer := range r.fetchHandshakeInfos(host, []string{address}, request) {
+			if answer.getProcess() == g.getProcess() {
+				*g = answer
+			}
+		}
+	}
+	if g.FormerName.Address != "" && own.hasStayedAt(g.FormerName.Depth) {
+		probe(g.FormerName.Address)
+	}
 	if !g.IsAddressUnconfirmed || own.hasStayedAt(g.Branch.Depth) {
 		return nil
 	}
-	request := encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: g.Address})
-	for _, answer := range r.fetchHandshakeInfos(host, []string{g.Address}, request) {
-		if answer.getProcess() == g.getProcess() {
-			*g = answer
-		}
-	}
-	if g.IsAddressUnconfirmed && !own.IsAddressUnconfirmed {
+	if probe(g.Address); g.IsAddressUnconfirmed && !own.IsAddressUnconfirmed {
 		return fmt.Errorf("host %d announces its previous address %q although all its Peers are new, and host %d does not "+
 			"reach it there; if it is a copy, give it its own --advertise-address (Config.AdvertiseAddr)", host, g.Address, r.config.Host)
 	}
 	return nil
 }
 
-// checkOwnAddress ends this host's doubt about its address, as far as the sender of g can. It reports whether the
+// checkOwnAddress ends this host's doubt about its address, as far as host, which has sent g, can. It reports whether the
 // host is still unable to tell if it is a copy with its original's address.
-func (r *Registry) checkOwnAddress(g *handshakeInfo) (isUnconfirmed bool) {
+func (r *Registry) checkOwnAddress(host wire.HostID, g *handshakeInfo) (isUnconfirmed bool) {
 	own := r.buildHandshakeInfo()
+	if own.FormerName.Address != "" && g.hasStayedAt(own.FormerName.Depth) {
+		// A dialer has not seen this host's handshake info yet, so it has not probed.
+		r.fetchHandshakeInfos(host, append(r.GetAddresses(host), g.Address), encodeJSON(own))
+	}
 	if own.IsAddressUnconfirmed && g.hasStayedAt(own.Branch.Depth) {
 		r.confirmAddress(r.config.Address)
 		return false
@@ -59,11 +74,19 @@ func (r *Registry) checkOwnAddress(g *handshakeInfo) (isUnconfirmed bool) {
 func (r *Registry) confirmAddress(address string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if address == "" || address != r.config.Address || !r.isAddressUnconfirmed {
+	switch c := &r.content; {
+	case address == "":
+		return
+	case address == r.config.Address && r.isAddressUnconfirmed:
+		r.isAddressUnconfirmed = false
+		c.PeersHash = hashPeers(r.config.Peers)
+	case address == c.FormerName.Address:
+		c.Branch = branch{Depth: c.FormerName.Depth}
+		c.IsCopy, c.IsClone = c.Branch.Depth > 0, c.Branch.Depth > 0
+		c.FormerName = formerName{}
+	default:
 		return
 	}
-	r.isAddressUnconfirmed = false
-	r.content.PeersHash = hashPeers(r.config.Peers)
 	r.contacts = nil
 	r.revision++
 	r.config.OnChange()
