@@ -20,6 +20,7 @@ five rows of `TestOutcomeOfEachMoveAndCopy`.
 **Rejected.** One id for the whole branch: groups on disjoint hosts elect leaders independently, so no host could draw it. New replica ids for each
 late host would stop the groups whose majority is late.
 
-**Replaced in part.** The comparison of addresses is deleted, since [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).
-Wrong guess: *the ids can go too.* Two sets of the same images can both be adopted. A host of one then keeps its address, needs no command to reach the
-other, and stopped it again (`TestCopyOfTheSameImagesThatWasAdoptedTooNeverJoinsTheMovedCluster`).
+Wrong guess: *this can go once [a new address needs a command](clones-and-copies.md#a-command-instead-of-the-inference).* Two sets of the same images can both
+be adopted. A host of one then keeps its address, needs no command to reach the other, and stopped it again
+(`TestCopyOfTheSameImagesThatWasAdoptedTooNeverJoinsTheMovedCluster`). With the ids alone, a peer stored that of an image which rejoined at a third
+address, and then refused the current directory.

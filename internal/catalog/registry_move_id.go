@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Adopted images from before a move of all hosts reach the same branch.Depth as the cluster itself. So a directory draws an id
+// Images from before a move of all hosts reach the same branch.Depth as the cluster itself. So a directory draws an id
 // when it leaves a depth, and its peers admit only one such move of each host. See journal/clones-and-copies.md.
 
 // directoryMove describes how a directory has left all the addresses that it knew.
 type directoryMove struct {
 	ID uint64 `json:"id"`
+	// Address is the one to which it has moved, unless it was adopted.
+	Address string `json:"address,omitempty"`
 }
 
 // peerMove is the directoryMove.ID with which a peer has entered Depth.
@@ -30,6 +33,9 @@ func (r *Registry) beginMove() {
 	}
 	c.Branch.IsPending = true
 	move := directoryMove{ID: cmp.Or(c.PreparedMoveID, r.config.Process)}
+	if !c.IsAdopted {
+		move.Address = r.config.Address
+	}
 	c.forgetPeerMoves(c.Branch.Depth + 1) // those hosts have returned to this depth since
 	c.Moves = map[int]directoryMove{c.Branch.Depth: c.Moves[c.Branch.Depth], c.Branch.Depth + 1: move}
 	maps.DeleteFunc(c.Moves, func(_ int, move directoryMove) bool { return move.ID == 0 })
@@ -76,17 +82,31 @@ func (b branch) getCommonDepth(other branch) int {
 // checkMove fails if another directory of host than the sender of g has moved with this host, or is expected to.
 func (r *Registry) checkMove(host wire.HostID, g *handshakeInfo) error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	c := &r.content
-	known, depth := c.Peers[host].Move, c.Branch.getCommonDepth(g.Branch)
-	if !c.IsCopy {
+	known, addresses, depth := c.Peers[host].Move, r.listAddresses(host), c.Branch.getCommonDepth(g.Branch)
+	isCopy, hasMovedToo := c.IsCopy, c.Moves[depth].ID != 0
+	r.mutex.Unlock()
+	if !isCopy {
 		return nil
 	}
 	if id := g.Moves[known.Depth].ID; known.Depth <= depth && id != 0 && id != known.ID {
 		return fmt.Errorf("host %d runs on a copy from before its cluster moved, and host %d has met another one; "+
 			"start it on the directory that it used last, or on an empty one", host, r.config.Host)
 	}
+	isUnexpected := hasMovedToo && known.Depth != depth && g.Address != "" && g.Moves[depth].Address == g.Address &&
+		len(addresses) > 0 && !slices.Contains(addresses, g.Address)
+	if isUnexpected && !r.isReachedAt(host, addresses, g) {
+		return fmt.Errorf("host %d has moved to %q, but host %d expects it at %q, so it may be a copy; correct the Peers, or if "+
+			"it has the current directory, stop it and run `termraft adopt --confirm` (AdoptDataDir) on it",
+			host, g.Address, r.config.Host, addresses)
+	}
 	return nil
+}
+
+// isReachedAt reports whether one of addresses leads to the sender of g.
+func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *handshakeInfo) bool {
+	answers := r.fetchHandshakeInfos(host, addresses, encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess())}))
+	return slices.ContainsFunc(answers, func(answer handshakeInfo) bool { return answer.getProcess() == g.getProcess() })
 }
 
 // recordMove stores the move of host, which has been admitted with g.

@@ -135,6 +135,7 @@ func TestOutdatedCopyFromBeforeAMoveOfAllHostsLosesNoCommittedEntry(t *testing.T
 		copied.rejoinHosts(3)
 		copied.startHosts(3)
 		copied.expectNoAnswers(1, 3)
+		expectMessage(c.T, copied.hosts[3].GetCatalogStatus().Err, "so it may be a copy")
 		copied.stopHosts(3)
 		c.startHosts(1, 3)
 		c.waitForVoters(c.hostIDs...)
