@@ -11,3 +11,12 @@ func TestRestartedPeerRefusesACloneBeforeItMeetsTheOriginal(t *testing.T) {
 		s.require(err != nil, "host 1 accepts a clone of host 3")
 	})
 }
+
+func TestRegression_ImageHoldsAnAdoptionThatItsHostHasNotCleared(t *testing.T) {
+	RunSeeds(4508, 1, func(seed uint64, report *Report) bool {
+		if report.Err != nil {
+			t.Errorf("seed %d: %v", seed, report.Err)
+		}
+		return true
+	})
+}

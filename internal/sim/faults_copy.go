@@ -32,9 +32,8 @@ func (h *host) fetchHandshakeInfos(peer wire.HostID, addresses []string, handsha
 	return [][]byte{target.process.runner.registry.GetHandshakeInfo()}
 }
 
-// openImage returns the registry of a process that starts on an image of the volume of h, or nil.
-// isAdopted says that the operator has declared the image to be the host's only directory.
-func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted bool) *catalog.Registry {
+// readImageState returns the host state in an image of the volume of h, or nil.
+func (h *host) readImageState() *wire.HostState {
 	options := h.getLogOptions()
 	options.FS = h.disk.memory.Clone()
 	_, stored, err := wal.Open(options)
@@ -42,10 +41,27 @@ func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted
 		return nil
 	}
 	stored.Migrate()
-	if isAdopted {
-		catalog.AdoptDirectory(&stored.State)
+	return &stored.State
+}
+
+// needsAdoption reports whether an image of h is initialized, and holds no adoption that h has yet to clear on its disk.
+func (h *host) needsAdoption() bool {
+	state := h.readImageState()
+	registry := state.Registry
+	return catalog.AdoptDirectory(state) && !slices.Equal(state.Registry, registry)
+}
+
+// openImage returns the registry of a process that starts on an image of the volume of h, or nil.
+// isAdopted says that the operator has declared the image to be the host's only directory.
+func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted bool) *catalog.Registry {
+	state := h.readImageState()
+	if state == nil {
+		return nil
 	}
-	return h.world.newRegistry(h.id, address, peers, &stored.State)
+	if isAdopted {
+		catalog.AdoptDirectory(state)
+	}
+	return h.world.newRegistry(h.id, address, peers, state)
 }
 
 func (w *world) newRegistry(
@@ -110,7 +126,7 @@ func injectCopiedVolume(h *host, _ time.Duration) {
 			w.fail("copy", "an empty host that joins the copy of host %d would use the catalog's addresses", h.id)
 		}
 		unadopted := h.openImage("copy-"+formatAddress(h.id), peers, false)
-		if h.isInitialized && unadopted.CheckHandshakeInfo(emptyID, empty.GetHandshakeInfo()) == nil {
+		if h.needsAdoption() && unadopted.CheckHandshakeInfo(emptyID, empty.GetHandshakeInfo()) == nil {
 			w.fail("copy", "the copy of host %d admits an empty host without an adoption", h.id)
 		}
 	}

@@ -184,6 +184,8 @@ func TestDatabaseOfAHostThatHasJoinedACopiedClusterIsRestored(t *testing.T) {
 		drill.startDatabaseHosts(3)
 		c.commitDivergingCommands(drill)
 		c.commitToDatabases("sixth", "seventh", "eighth")
+		// The history tag would cause the restore too.
+		expectTrue(c.T, drill.databases[3].label != c.databases[3].label, "both databases have the label %q", c.databases[3].label)
 		c.restartWithDatabase(3, drill.databases[3], 1)
 	})
 }

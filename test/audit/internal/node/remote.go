@@ -3,6 +3,7 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 	"net"
 
@@ -31,6 +32,8 @@ func (n *node) startRemoteServer() error {
 		return err
 	}
 	server := remote.NewServer(n.host, remote.ServerOptions{
+		// The controller's clients have no certificate, even if the hosts use TLS. RemoteAddress is on loopback.
+		Authorize: func(context.Context, net.Conn) error { return nil },
 		EncodeResult: func(result termraft.Result) (remote.Value, error) {
 			count, _ := result.Value.(uint64)
 			return RemoteValue{Count: count}.encodeValue()
