@@ -14,7 +14,7 @@ Nine hosts with two cores each, 14 cores for clients, 3,000 groups, zipf 0.99, t
 
 | Workers and how they connect | Writes/s | Load | Greatest lateness | Never committed |
 |---|---|---|---|---|
-| 30,000, gradually in 15 s of light load | 20,000 | 47, 37 | 0.6 s | 0 |
+| 30,000, gradually in 15 s of light load | 20,000 | 33, 37 | 0.6 s | 0 |
 | The same | 40,000 | 41, 42 | 1.1 s | 0 |
 | 40,000, all at time 0 | 20,000 | 44, 39 | **28.2 s** | 5% |
 
