@@ -8,6 +8,8 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -17,7 +19,7 @@ const (
 	// The checks of the quarantined groups become rare, because a sole voter's group is never released.
 	minQuarantineInterval = timing.ET
 	maxQuarantineInterval = 64 * timing.ET
-	// quarantineLookupTimeout bounds the request for one group's record.
+	// quarantineLookupTimeout bounds the request for one group's record, and the redundancy checks of all groups.
 	quarantineLookupTimeout = 2 * timing.ET
 )
 
@@ -43,10 +45,18 @@ func (h *Host) releaseQuarantine(groups []wal.QuarantinedGroup) {
 
 func (h *Host) partitionQuarantinedGroups(groups []wal.QuarantinedGroup) (released, kept []wal.QuarantinedGroup) {
 	var lookupErr error
+	redundantViews := h.findRedundantGroups(groups)
 	for _, group := range groups {
-		isReleased := h.isRefilled(group)
+		view := redundantViews[group.ID]
+		isRedundant := view != nil && !wire.HasTermJump(view.Term, group.Highest.Term)
+		isReleased := h.isRefilled(group) || isRedundant && continuesLog(group, view.Membership.Lineage, view.Term)
 		if !isReleased && lookupErr == nil {
-			isReleased, lookupErr = h.isMovedOrDestroyed(group)
+			var record *catalog.GroupRecord
+			if record, lookupErr = h.readQuarantinedRecord(group.ID); lookupErr == nil {
+				// An empty replica does not know its leader's lineage.
+				isReleased = h.isMovedOrDestroyed(group, record) ||
+					isRedundant && view.Membership.Lineage == 0 && continuesLog(group, record.Lineage, record.Term)
+			}
 		}
 		if isReleased {
 			released = append(released, group)
@@ -66,12 +76,39 @@ func continuesLog(group wal.QuarantinedGroup, lineage, term uint64) bool {
 	return !wire.HasTermJump(term, group.Highest.Term)
 }
 
+// findReplica is GetReplica for any group, including the catalog.
+func (h *Host) findReplica(id wire.GroupID) *Replica {
+	if runs := h.ListCatalogRuns(); id == wire.CatalogGroup && len(runs) > 0 {
+		return runs[len(runs)-1]
+	}
+	return h.GetReplica(id)
+}
+
+// findRedundantGroups returns the view of each group whose leader confirms that a quorum without this host stores all
+// committed entries. That needs no disk space here, unlike a refill, which the quarantined files may prevent.
+func (h *Host) findRedundantGroups(groups []wal.QuarantinedGroup) map[wire.GroupID]*task.View {
+	var checks []pendingCall
+	for _, group := range groups {
+		if replica := h.findReplica(group.ID); replica != nil {
+			if view := replica.Handle.GetView(); view.Leader != 0 && !view.IsLeader {
+				checks = append(checks, replica.beginCall(request.KindCheckRedundancy, 0))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), quarantineLookupTimeout.ToDuration(h.config.ElectionTimeout))
+	defer cancel()
+	views := map[wire.GroupID]*task.View{}
+	for _, check := range checks {
+		if check.waitForResult(ctx).Err == nil {
+			views[check.replica.Handle.ID] = check.replica.Handle.GetView()
+		}
+	}
+	return views
+}
+
 // isRefilled reports whether the running replica has, with another voter, committed past the quarantined log.
 func (h *Host) isRefilled(group wal.QuarantinedGroup) bool {
-	replica := h.GetReplica(group.ID)
-	if runs := h.ListCatalogRuns(); group.ID == wire.CatalogGroup && len(runs) > 0 {
-		replica = runs[len(runs)-1]
-	}
+	replica := h.findReplica(group.ID)
 	if replica == nil {
 		return false
 	}
@@ -83,24 +120,27 @@ func (h *Host) isRefilled(group wal.QuarantinedGroup) bool {
 		continuesLog(group, membership.Lineage, view.Term)
 }
 
-// isMovedOrDestroyed asks the catalog whether the group is destroyed, or has committed a membership without this host
-// that the quarantined log does not pass.
-func (h *Host) isMovedOrDestroyed(group wal.QuarantinedGroup) (bool, error) {
+func (h *Host) readQuarantinedRecord(id wire.GroupID) (*catalog.GroupRecord, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), quarantineLookupTimeout.ToDuration(h.config.ElectionTimeout))
 	defer cancel()
 	records, err := h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
-		if group.ID == wire.CatalogGroup {
-			return agent.LocateGroup(group.ID)
+		if id == wire.CatalogGroup {
+			return agent.LocateGroup(id)
 		}
-		return agent.ReadGroupRecord(group.ID)
+		return agent.ReadGroupRecord(id)
 	})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	record := records[0]
+	return records[0], nil
+}
+
+// isMovedOrDestroyed reports whether record says that the group is destroyed, or has committed a membership without this
+// host that the quarantined log does not pass.
+func (h *Host) isMovedOrDestroyed(group wal.QuarantinedGroup, record *catalog.GroupRecord) bool {
 	if slices.Contains(record.DestroyedLineages, group.Lineage) || group.Lineage == 0 && record.State == catalog.GroupDestroyed {
-		return true, nil
+		return true
 	}
 	return record.Index != 0 && !group.Highest.IsNewerThan(wire.Position{Index: record.Index, Term: record.Term}) &&
-		!slices.Contains(record.ListHosts(), h.config.HostID) && continuesLog(group, record.Lineage, record.Term), nil
+		!slices.Contains(record.ListHosts(), h.config.HostID) && continuesLog(group, record.Lineage, record.Term)
 }

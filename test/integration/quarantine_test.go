@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"bytes"
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -113,5 +114,31 @@ func TestFullVolumeDeletesTheQuarantineOfAGroupThatNoLongerNeedsIt(t *testing.T)
 			c.runOnFullVolume(3)
 			expectEqual(c.T, "quarantined file count", c.countQuarantinedFiles(3), 0)
 		})
+	})
+}
+
+// Host 3 has no space for the entries that the damage has cost it, so it can neither catch up nor be promoted.
+func TestFullHostDeletesItsQuarantineOnlyOnceTheOtherVotersHoldTheEntries(t *testing.T) {
+	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 << 30 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		c.limitVolumes()
+		c.takeFreeSpace(2) // it answers heartbeats, but stores no command
+		c.waitForFullDisks(2)
+		payload := newPayload(0)
+		c.Propose(1, payload)
+		for range 40 {
+			c.commit(1, 256<<10)
+		}
+		c.StopHost(3)
+		c.flipBit(3, payload)
+		c.StartHost(3)
+		c.takeFreeSpace(3)
+		time.Sleep(time.Minute)
+		c.expectLog("the quarantined files are kept", "host=3")
+		expectTrue(t, c.GetHost(3).Stats().DiskFull, "host 3 has deleted entries that host 2 lacks")
+		requireNoError(t, errors.Join(c.GetDisk(2).Remove(foreignPath), c.GetDisk(2).SyncDirectory("/")))
+		time.Sleep(time.Minute)
+		c.expectLog("deleting the quarantined files", "host=3")
 	})
 }
