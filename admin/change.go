@@ -39,6 +39,8 @@ const (
 	ActionRebuildCatalog    Action = "rebuild-catalog"
 	ActionFinalizeUpgrade   Action = "finalize-upgrade"
 
+	ActionRebuildCatalogReplica Action = "rebuild-catalog-replica"
+
 	ActionManageGroups     Action = "manage-groups"
 	ActionPinGroups        Action = "pin-groups"
 	ActionConfirmRepair    Action = "confirm-repair"
@@ -69,6 +71,8 @@ var parametersByAction = map[Action][]string{
 	ActionRemovePeerAddress: {"host"},
 	ActionRebuildCatalog:    {"lost", "finalize"},
 	ActionFinalizeUpgrade:   {},
+
+	ActionRebuildCatalogReplica: {},
 
 	ActionManageGroups:     {"groups", "voter_count"},
 	ActionPinGroups:        {"groups", "voters"},

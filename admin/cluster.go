@@ -43,6 +43,9 @@ var clusterCalls = map[Action]func(ctx context.Context, host *termraft.Host, c *
 		return host.RebuildCatalogWithOptions(ctx,
 			termraft.CatalogRebuildOptions{LostHosts: c.lostHosts, FinalizeUpgrade: c.finalizesUpgrade})
 	},
+	ActionRebuildCatalogReplica: func(ctx context.Context, host *termraft.Host, _ *change) error {
+		return host.RebuildReplica(ctx, termraft.CatalogGroupID)
+	},
 	ActionFinalizeUpgrade: func(ctx context.Context, host *termraft.Host, _ *change) error {
 		return host.FinalizeUpgrade(ctx)
 	},

@@ -1,11 +1,14 @@
 package main
 
 import (
+	"errors"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/admin"
 )
 
@@ -19,7 +22,7 @@ func newRebuildCommand() *cobra.Command {
 
 It repairs a replica that has diverged from its group. --all-groups selects only such replicas. A
 replica serves nothing meanwhile, but keeps its log and its vote. If --timeout passes before the
-snapshot has arrived, the replica stays as it was.
+snapshot has arrived, the replica stays as it was. The catalog is group 0.
 
 ` + changeExitCodes,
 		Example: `  termraft rebuild --address beta:7101 --group 7
@@ -29,6 +32,16 @@ snapshot has arrived, the replica stays as it was.
 		RunE: func(command *cobra.Command, _ []string) error {
 			if _, err := flags.newSingleClient(); err != nil {
 				return err
+			}
+			if slices.Contains(selection.ids, termraft.CatalogGroupID) {
+				if len(selection.ids) > 1 {
+					return errors.New("nothing was changed: --group must name the catalog, group 0, by itself")
+				}
+				change := clusterChange{
+					flags: &flags, action: admin.ActionRebuildCatalogReplica, parameters: url.Values{},
+					successText: "The host's replica of the catalog is rebuilt.",
+				}
+				return change.execute(command)
 			}
 			change := groupChange{
 				flags: &flags, selection: &selection, action: admin.ActionRebuildReplica, parameters: url.Values{},
