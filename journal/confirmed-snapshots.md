@@ -34,6 +34,7 @@ checkpoints, and reports it with each hash. Copies add no vote to their source.
   instead of 22. A host's next hash now cancels its request.
 - The mark alone did not protect the correct replica. In a script, the copy became the leader, had no log before its snapshot, and
   overwrote the last correct state. A copy now first hands over its leadership, since its source has kept that log.
+- Backups used `Group.Snapshot`'s path, so one disputed group failed the whole backup after 12 s. They now copy its log instead.
 
 ## Cost
 
@@ -49,6 +50,27 @@ replicas during 8 million renewals among 200,000 workers, about 25 s.
 
 That is about 0.2% of each replica's time. Each replica's snapshot makes all of them hash.
 
+A slow hash was another matter: a busy group appended a check in every election timeout. With a `HashState` of 0.7 s, three processes
+committed 76 MiB in 40 s, against 213 MiB before confirmations (one run each, on a busy machine). A snapshot that nobody waits for now
+requests its check only after 10 times the last hash's duration, at most the periodic interval. The same processes
+then committed 160 and 308 MiB in two runs. The price is more log: at 8 MiB a second, a data directory levelled off at 356 MiB.
+
+## Why a wrong database can replace the last correct one
+
+Host 2 is down. Host 3 takes an unconfirmed copy from host 1, because the group needs it to commit. Both then compact entries that
+host 2 lacks, because the log has a bound. Host 2 returns. In one run host 1 has diverged since the last confirmed check, and in the
+other it has not.
+
+The runs differ only in the snapshot's bytes and in the hashes of hosts 1 and 3, which agree in both. Host 2 can hash only its old
+index, and a database cannot return to that. To reach the new index independently, host 2 needs the entries that no host has. So no host
+can compute a value that separates the runs, and both get the same action. In the correct run host 2 must take the snapshot, or it
+never catches up, and one more crash stalls a healthy majority.
+
+| Option, neither built | Limit |
+|---|---|
+| Keep the log after the last confirmed check while a voter is an unconfirmed copy | It separates the runs until space is scarce. Then the same choice returns |
+| Export host 2's database to the quarantine before the restore | It keeps an old correct state, as a backup does, but host 2 still serves the wrong one. It needs the space of a second state after plain crashes, and no later check can justify its deletion, since all copies agree |
+
 ## What remains
 
 - An unconfirmed copy serves like its source until another voter objects, and in a dispute all replicas keep serving.
@@ -56,7 +78,8 @@ That is about 0.2% of each replica's time. Each replica's snapshot makes all of 
   voter, no correct state is left to object.
 - A disputed leader without a confirmed snapshot sends none, even after its objector has failed.
 - The marks are tagged fields, so a copy counts as a voter until the upgrade is finalized.
-- No command rebuilds a replica of the catalog, so a dispute there lasts until a voter is replaced.
+- A dispute in the catalog lasts until `termraft rebuild --group 0`. Counting its copies as voters would end it without a command,
+  but would overwrite the correct replica whenever the source is the wrong one.
 
 **Tests.** `internal/sim/snapshot_confirmation_test.go`, `TestDivergenceSeeds`, and the defects whose names begin with "unconfirmed".
 Expected to fail: `TestWrongDatabaseDoesNotReplaceTheLastCorrectOne` and `TestCorrectDatabaseIsSentAfterItsObjectorHasCrashed`.

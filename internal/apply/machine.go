@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -62,6 +63,8 @@ type Machine struct {
 	AppVersion uint64
 	ClusterID  string
 	Histories  Histories // or nil, if every history id is zero
+	// MeasuresHashes enables task.StateHashed.Duration, which would make a simulation depend on the real clock.
+	MeasuresHashes bool
 
 	sessions   session.Table
 	checkpoint *checkpoint // see selectCheckpoint
@@ -144,7 +147,7 @@ func (m *Machine) computeHash() (uint64, error) {
 }
 
 func (m *Machine) hashState(item *task.ApplyItem) {
-	index := item.Entry.Index
+	index, startedAt := item.Entry.Index, time.Now()
 	hash, err := guard.CallForValue(m.computeHash)
 	if err != nil {
 		m.halt(fmt.Errorf("StateHasher.HashState at index %d: %w", index, err))
@@ -153,7 +156,11 @@ func (m *Machine) hashState(item *task.ApplyItem) {
 	m.Group.AppliedIndex.Store(index)
 	completeRequest(item, nil)
 	m.lastCheck = wire.StateHash{Index: index, Hash: hash}
-	m.Sink.PostCompletion(task.StateHashed{Group: m.Group, Hash: m.lastCheck})
+	event := task.StateHashed{Group: m.Group, Hash: m.lastCheck}
+	if m.MeasuresHashes {
+		event.Duration = time.Since(startedAt)
+	}
+	m.Sink.PostCompletion(event)
 }
 
 // applyEntries applies entries at the start of items, and returns how many it has consumed.

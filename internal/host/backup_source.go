@@ -110,7 +110,7 @@ func (h *Host) captureReplica(ctx context.Context, id wire.GroupID, scope storag
 		defer replica.Handle.BackupCount.Add(-1)
 		var err error
 		if scope == storage.ScopeSnapshot {
-			err = replica.storeCurrentSnapshot(ctx)
+			scope, err = replica.storeCurrentState(ctx)
 		} else {
 			export, err = replica.prepareLog(ctx)
 			defer h.Engine.Storage.DiscardExport(export)
@@ -164,12 +164,23 @@ func (r *Replica) storeSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// storeCurrentSnapshot stores a snapshot that covers every entry committed before the call.
-func (r *Replica) storeCurrentSnapshot(ctx context.Context) error {
+// storeCurrentState returns the scope that holds every entry that was committed before the call. That is a new snapshot,
+// unless a dispute keeps the stored one.
+func (r *Replica) storeCurrentState(ctx context.Context) (storage.BackupScope, error) {
 	if err := r.passBarrier(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	return r.storeSnapshot(ctx)
+	appliedIndex := r.Handle.AppliedIndex.Load()
+	err := r.storeSnapshot(ctx)
+	if errors.Is(err, loop.ErrStateDisputed) {
+		// An entry can be applied before it is on this disk, where one of an earlier term may still have its index.
+		term := r.Handle.GetView().Term
+		log, logErr := r.host.Engine.Storage.DescribeLog(ctx, r.Handle.ID)
+		if logErr != nil || log.Last.Term >= term && log.Last.Index >= appliedIndex {
+			return storage.ScopeCurrentLog, logErr
+		}
+	}
+	return storage.ScopeSnapshot, err
 }
 
 // prepareLog gives the log of a replica that does not serve a state to start from. It returns nil unless that is an

@@ -79,7 +79,7 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	r.mailbox.Machine = apply.Machine{
 		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions,
 		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion, ClusterID: h.config.ClusterID,
-		Histories: h.Registry,
+		Histories: h.Registry, MeasuresHashes: true,
 	}
 	r.mailbox.Machine.SetValueCache(&h.SessionValues)
 	r.Supervisor = job.NewSupervisor(job.Config{

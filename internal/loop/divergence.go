@@ -54,7 +54,11 @@ func (l *Loop) maintainHashChecks(r *replica) {
 func (l *Loop) requestHashCheck(r *replica) {
 	detector := r.machine.detector
 	now := l.environment.Now
-	detector.AwaitCheck(l.getAwaitedCheckIndex(r))
+	if l.isCheckDeferred(r) {
+		r.snapshots.candidate.savedAt = now // its timeouts begin with its request
+	} else {
+		detector.AwaitCheck(l.getAwaitedCheckIndex(r))
+	}
 	isLeader := r.raft.IsServingLeader()
 	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.IsReplaying()
 	switch {
@@ -72,6 +76,7 @@ func (l *Loop) handleStateHashed(event task.StateHashed) {
 	if r := l.findRunning(event.Group); r != nil && r.hasValidState() {
 		event.Hash.IsUnconfirmedCopy = r.group.HasHash && r.machine.detector.IsUnconfirmedCopy()
 		sendToMembers(r, event.Hash)
+		l.deferNextCheck(r, event)
 		l.recordHash(r, l.environment.Host, event.Hash)
 	}
 }

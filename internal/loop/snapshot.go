@@ -29,6 +29,9 @@ type snapshots struct {
 	savedCheckIndex, checkIndex uint64
 	// confirmationTime is how long the last candidate has waited. It counts toward compactionDelay.
 	confirmationTime time.Duration
+	// hashedIndex is that of the last hash. Until checkDeferredUntil, a candidate requests no later one; see isCheckDeferred.
+	hashedIndex        uint64
+	checkDeferredUntil time.Duration
 	// isHandingOver and handoverDeadline belong to handOverFromCopy.
 	isHandingOver    bool
 	handoverDeadline time.Duration

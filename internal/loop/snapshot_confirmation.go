@@ -25,7 +25,12 @@ const (
 	copyHandoverTimeout = 4 * timing.ET
 	// minConfirmationTimeout gives a check time even if the log reaches its limit sooner.
 	minConfirmationTimeout = 10 * timing.ET
+	// maxCheckDeferral is the interval of the periodic checks.
+	maxCheckDeferral = 10 * timing.ET
 )
+
+// checkDeferralFactor is the time between a hash and a candidate's request for the next, as a multiple of its duration.
+const checkDeferralFactor = 10
 
 // ErrStateDisputed ends a snapshot call that would replace a snapshot with one of a disputed state.
 var ErrStateDisputed = errors.New("a voter has another state hash, so the stored snapshot is kept; " + rebuildAdvice)
@@ -38,6 +43,21 @@ type snapshotCandidate struct {
 	*task.SaveSnapshot
 	skipped *wire.SkippedCommands
 	savedAt time.Duration
+	// hasCaller says that a snapshot call has waited for it.
+	hasCaller bool
+}
+
+func (l *Loop) deferNextCheck(r *replica, event task.StateHashed) {
+	e := &l.environment
+	r.snapshots.hashedIndex = event.Hash.Index
+	r.snapshots.checkDeferredUntil = e.Now + min(checkDeferralFactor*event.Duration, maxCheckDeferral.ToDuration(e.ElectionTimeout))
+}
+
+// isCheckDeferred reports whether r has a candidate that must not request its check yet, because no entry is applied
+// during HashState.
+func (l *Loop) isCheckDeferred(r *replica) bool {
+	s, c := &r.snapshots, r.snapshots.candidate
+	return c != nil && !c.hasCaller && !r.isCandidateNeeded() && c.CheckIndex > s.hashedIndex && l.environment.Now < s.checkDeferredUntil
 }
 
 // confirmsBeforeCompaction reports whether r keeps its stored snapshot and log until a newer snapshot is confirmed. A
@@ -115,6 +135,7 @@ func (l *Loop) isCandidateReleased(r *replica) bool {
 // resolveCandidateForCall is resolveCandidate while a snapshot call waits. A first snapshot replaces none, and only the
 // compaction waits for its confirmation.
 func (l *Loop) resolveCandidateForCall(r *replica) error {
+	r.snapshots.candidate.hasCaller = true
 	switch l.resolveCandidate(r); {
 	case r.snapshots.candidate == nil:
 	case !r.raft.GetSnapshot().HasState() || r.applier.assertionErr != nil:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -91,6 +92,8 @@ var ErrDatabaseBehind = errors.New("the database has not synced the commands of 
 type StateHashed struct {
 	Group *Group
 	Hash  wire.StateHash
+	// Duration is that of the call of HashState.
+	Duration time.Duration
 }
 
 func (*LoadDatabase) isCompletion() {}
