@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -50,8 +51,10 @@ func (h *host) recordRecovery(plan *offline.Plan, options *offline.RecoveryOptio
 		case offline.Promote:
 			w.recordPromotion(before, &after.Replicas[i], options)
 		case offline.Discard:
-			// The agent would announce such a catalog. Its earlier entries are in the log that was retained for it.
-			isUnreadablePromotion := before.Group == wire.CatalogGroup && before.SnapshotError != "" && before.RecoveredAfter.Index != 0
+			// The agent would announce such a catalog. No host has used it yet, and the source has its earlier entries.
+			isUnreadablePromotion := before.Group == wire.CatalogGroup && before.SnapshotError != "" && before.RecoveredAfter.Index != 0 &&
+				before.Lineage > plan.Directory.CatalogLineage &&
+				(!before.RecoveredAfter.IsNewerThan(decision.SourceLast) || slices.Contains(options.AcceptLoss, before.Group))
 			if l := w.getGroup(before.Group); after.Replicas[i].Last == before.Last {
 				w.count("retained log")
 			} else if !l.hasServedSinceRecovery() && !isUnreadablePromotion {
@@ -126,7 +129,8 @@ func (w *world) isRecoveryRejectedAsMoved(g *groupRecord) bool {
 	for p := first.recovery.predecessor; p.recovery.predecessor != nil && !p.hasServedSinceRecovery(); p = p.recovery.predecessor {
 		first = p
 	}
-	return !g.hasServedSinceRecovery() && protocol != nil && protocol.GetHaltError() != nil &&
+	return !g.hasServedSinceRecovery() && protocol != nil &&
+		strings.Contains(fmt.Sprint(protocol.GetHaltError()), "the catalog lists a different group") &&
 		first.recovery.predecessor.membership.Position.Index >= g.recovery.promotionIndex
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -103,6 +104,8 @@ func (h *host) removeSnapshotFile() {
 		h.world.log("h%d loses %s", h.id, file)
 		h.hasForgotten, h.hasFlippedBit = true, true
 		h.requireNoError("remove a snapshot file", h.disk.memory.Remove(file))
+		// A power loss would otherwise restore the file after the reports have recorded its loss.
+		h.requireNoError("sync the removal", h.disk.memory.SyncDirectory(filepath.Dir(file)))
 	}
 }
 

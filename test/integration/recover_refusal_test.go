@@ -90,6 +90,16 @@ func TestRecoveryPassesOverADamagedSnapshotOnceTheLossIsAccepted(t *testing.T) {
 	})
 }
 
+func TestRefusedGroupIsRecoveredAfterTheLostHostsHaveRejoined(t *testing.T) {
+	runWithDamagedNewestSnapshot(t, func(c *directoryCluster, _ termraft.RecoveryOptions, _ map[string]string) {
+		c.startHosts(c.hostIDs...)
+		time.Sleep(2 * recoveryBound)
+		c.stopAllHosts()
+		options := termraft.RecoveryOptions{Reports: c.inspectHosts(c.hostIDs...), AcceptLoss: []groupID{1}}
+		c.expectRecoveredCommands(options, "first", fileSizedCommand)
+	})
+}
+
 func TestUnreadableSnapshotDoesNotBlockTheRecoveryOfOtherGroups(t *testing.T) {
 	runRecoveryTest(t, 3, 2, func(c *directoryCluster) {
 		c.proposeToGroups(1, fileSizedCommand)
