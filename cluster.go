@@ -49,8 +49,8 @@ func (h *Host) InitCluster(ctx context.Context) error {
 //
 // The new catalog starts from the newest surviving copy, without its moves and unfinished decommissions, and learns the
 // rest from the hosts.
-// If no copy survives, it starts empty. A group of which no host has any data is then forgotten, so a program that starts
-// it with InitialVoters creates it again.
+// If no copy survives, it starts empty. A group that neither the copy nor a host has is forgotten, so from then on
+// [GroupConfig].InitialVoters creates no group; use [Host.CreateGroup].
 func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
 	return h.RebuildCatalogWithOptions(ctx, CatalogRebuildOptions{LostHosts: lostHosts})
 }

@@ -250,6 +250,7 @@ type GroupConfig struct {
 	ID GroupID
 	// InitialVoters creates the group unless the catalog has it, or has had it. That needs an initialized cluster (see
 	// [Host.InitCluster]), and all of them running with the same list; until then [Status].Err says what is missing.
+	// It creates no group once the catalog has been rebuilt or recovered, because that may have forgotten one.
 	// It is empty on a host that joins later through [Group.AddMember].
 	InitialVoters []HostID
 	// VoterCount, if positive, makes a group that InitialVoters creates a managed one; see [Placement]. It has no

@@ -15,4 +15,17 @@ list records an id as destroyed at its first enrollment, so the hosts need no ne
 Before finalization a backup has no list, so that the previous release can restore it. A rebuild before finalization cannot store
 the rule either: replicas of the previous release would apply the same enrollments differently.
 
-**Tests.** `test/integration/missing_groups_test.go`.
+## A copy is no proof either
+
+A rebuild or recovery follows the loss of a majority, so the surviving copy may predate a group whose replicas are all lost. A test
+showed such a group serving an empty state.
+
+| Option | Result |
+|---|---|
+| Refuse a rebuild without `--finalize` | Covers neither an outdated copy nor `recover`, and ends the rollback |
+| Create if one initial voter has kept its directory | Wrong once the group has moved, or the initial voters have changed |
+| The agent enrolls only in requested groups once the catalog has been replaced | Chosen. The lineage's counter already stores that, so it needs no finalization, and covers the recoveries of earlier releases |
+
+The cost is that such a cluster needs `CreateGroup` for each later group. Initial voters that all run the previous release still create one.
+
+**Tests.** `test/integration/missing_groups_test.go` and `replaced_catalog_test.go`.

@@ -11,7 +11,7 @@ import (
 // ListGroups begins a call that returns every group record, once the catalog has heard of every group.
 func (a *Agent) ListGroups() *Call {
 	return a.startCall(&Call{query: query{AllGroups: true}, handleAnswer: func(call *Call, received *answer) {
-		call.Groups, call.HasUnlistedGroups = received.Groups, received.HasUnlistedGroups
+		call.Groups, call.HasUnlistedGroups = received.Groups, received.HasUnlistedGroups || a.isCatalogReplaced()
 		if call.Err = a.describeFill(); call.Err == nil && a.isCatalogComplete() {
 			call.finish(nil)
 		} else {

@@ -64,7 +64,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	needsLookup := summary.IsLeaderOverdue || isMissing && summary.Latest == nil
 	a.replicas.hasUnsettled = a.replicas.hasUnsettled || isMissing || needsLookup
 	// The catalog sends every change of a record to the hosts that have enrolled in it.
-	isEnrolling := a.canEnroll() && len(a.listCreationVoters(r)) > 0
+	isEnrolling := a.canEnroll() && len(a.listCreationVoters(r)) > 0 && !a.mayBeForgotten(record)
 	if needsLookup && !isEnrolling && a.now >= r.lookupAt {
 		r.lookupAt = a.now + recordLookupInterval.ToDuration(a.config.ElectionTimeout)
 		a.queueReplica(r)
@@ -207,7 +207,7 @@ func (a *Agent) listCreationVoters(r *replica) []wire.HostID {
 // findMissingEnrollment returns the enrollment of r if the catalog needs it, and nil otherwise.
 func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
 	voters, record := a.listCreationVoters(r), cmp.Or(r.record, &absentRecord)
-	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() || a.isRecreationWithdrawn(r) {
+	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() || a.isRecreationWithdrawn(r) || a.mayBeForgotten(record) {
 		return nil
 	}
 	known := record.findEnrollment(a.self)
@@ -257,7 +257,9 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	if hint.IsDestroyed {
 		err = record.describeDestruction()
 	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.isJoinOverdue(r.startedAt) {
-		if err = a.replicas.creationErr; err == nil && r.record != nil {
+		if err = a.replicas.creationErr; err == nil && a.mayBeForgotten(record) {
+			err = errGroupMissing
+		} else if err == nil && r.record != nil {
 			err = record.describeWait(voters)
 		}
 	}

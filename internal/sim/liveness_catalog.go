@@ -28,6 +28,7 @@ func (w *world) requireCatalogRecovery() {
 // followRunbooks does what the hosts' errors ask of the operator, but only if lost data justifies it.
 func (w *world) followRunbooks() {
 	w.deleteOrphanedReplicas()
+	w.createForgottenGroups()
 	w.wipeRefusedHosts()
 	w.dropUnknownCatalog()
 	w.declareEmptiedHostsLost()
@@ -113,6 +114,24 @@ func (w *world) deleteOrphanedReplicas() {
 				w.isForgotten(g.getLineage(h.getRaft(g).GetMembership().Lineage))) {
 				h.process.deleteGroup(g, 0)
 			}
+		}
+	}
+}
+
+// createForgottenGroups requests the groups that a rebuilt or recovered catalog lacks, which initial voters do not create.
+func (w *world) createForgottenGroups() {
+	firstCounter := uint64(0)
+	if w.incarnation == wire.InheritedIncarnation {
+		firstCounter = 1
+	}
+	if w.catalog.lineage>>wire.LineageCounterShift <= firstCounter || w.operator.pendingCount > 0 || w.findUnsettledMember(w.catalog) != "" {
+		return
+	}
+	content := w.readCatalog()
+	for _, g := range w.groups {
+		record, exists := content.Groups[g.id]
+		if !g.startsOnDemand && !content.IsCollectingHostReports && (!exists || record.State == catalog.GroupPending && record.RequestID == 0) {
+			w.createGroup(g, g.initialVoters)
 		}
 	}
 }

@@ -97,6 +97,10 @@ func TestCopiedHostCreatesNoGroupUntilItIsRecoveredOrAdopted(t *testing.T) {
 					c.expectRecovery(1, nil, nil, 1, 0)
 				}
 				c.startHosts(1)
+				if !isAdopted {
+					c.expectMissingGroup(1, 2)
+					c.checkError(c.requestGroup(1, 2, 1))
+				}
 				c.waitForVoters(1)
 				c.expectCommands(1, 1, "first")
 				c.expectCommands(1, 2)

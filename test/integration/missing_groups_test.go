@@ -2,10 +2,15 @@ package termraft_test
 
 import (
 	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/admin"
 )
 
 func (c *directoryCluster) expectMissingGroup(host hostID, id groupID) {
@@ -13,6 +18,10 @@ func (c *directoryCluster) expectMissingGroup(host hostID, id groupID) {
 	time.Sleep(4 * recoveryBound)
 	c.expectNoAnswers(id, host)
 	expectMessage(c.T, c.getGroup(host, id).Status().Err, "may have had data", "restore-group", "groups create")
+	var status admin.Status
+	c.checkError(json.Unmarshal(sendAdminRequest(c.hosts[host], http.MethodGet, "/api/status").Body.Bytes(), &status))
+	namesCause := func(problem admin.Problem) bool { return strings.Contains(problem.Summary, "may have had data") }
+	expectTrue(c.T, slices.ContainsFunc(status.Problems, namesCause), "no problem names the missing group: %+v", status.Problems)
 }
 
 func TestGroupThatABackupExcludesDoesNotServeAnEmptyState(t *testing.T) {
