@@ -42,4 +42,10 @@ The first 10,000 runs of `TestRecoverySeeds` showed five defects. A seed replays
 | 485, 524 | Only the leader answered, so a former member that knew only followers kept its log for ever |
 | 2414 | A repeated recovery took a source that had campaigned for one that had served, and deleted the retained log. Only a running host now decides that |
 
+## What is open
+
+A survivor deletes its log before it has received the recovered one. On real processes, wiping the source 150 ms after its first answer left
+two of six groups without a copy; at 0, 20 and 500 ms nothing was lost. A fix must replace the log in one write, and was not tried.
+`TestSurvivorKeepsACopyUntilItHasCaughtUp` is expected to fail.
+
 **Tests.** `recover_refusal_test.go` and `recover_retention_test.go` in `test/integration`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
@@ -78,6 +79,27 @@ func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
 		time.Sleep(4 * recoveryBound)
 		c.stopHosts(1)
 		expectEqual(c.T, "last index", c.inspectReplica(1, 1).Last.Index, 0)
+	})
+}
+
+// A survivor deletes its log once the source serves, and only then receives the recovered one. The interval can be shorter
+// than that of the polling, so the test makes several recoveries. See journal/bug-recovery-deletes-surviving-entries.md.
+func TestSurvivorKeepsACopyUntilItHasCaughtUp(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 1 has no entry of group 1", func(t *testing.T) {
+		for range 10 {
+			t.Run("recovery", func(t *testing.T) {
+				runWithRetainedLog(t, func(c *directoryCluster) {
+					c.startHosts(1, 2)
+					for deadline := time.Now().Add(2 * recoveryBound); time.Now().Before(deadline); {
+						time.Sleep(time.Millisecond)
+						if len(c.getGroup(1, 1).Status().Members) == 0 {
+							c.Fatal("host 1 has no entry of group 1")
+						}
+					}
+					c.expectCommands(1, 1, "first")
+				})
+			})
+		}
 	})
 }
 
