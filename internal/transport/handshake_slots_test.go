@@ -9,7 +9,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // countingListener counts the connections that it has accepted.
@@ -79,6 +78,6 @@ func TestUnfinishedHandshakesDelayOnlyNewConnectionsUntilTheirTimeout(t *testing
 		time.Sleep(testTimeout)
 		dialer.sendText(2, "first")
 		time.Sleep(acceptor.config.getHandshakeTimeout())
-		expectEqual(t, "the peer is connected", dialer.getSender(2, wire.LaneData) != nil, true)
+		acceptor.expectFrames(t, "before", "during", "first")
 	})
 }
