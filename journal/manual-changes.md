@@ -21,18 +21,16 @@ waits until the record has it. The existing comparison of `PlacementVersion` the
 | A flag that a placement clears by a second entry | The call then writes to two logs. A failure between the writes leaves a group that is managed in one and pinned in the other, which needs a repair |
 | A placement that needs only the catalog | Two old tests demanded opposite results from histories that no host can tell apart: a placement while all voters are down, before or after a change without the catalog |
 | An index instead of a position | A recovery can use an index again. Its term is always higher |
-| Refusing changes of managed groups | A host cannot tell without the catalog, and changes must work without it. This is the rule until the finalization, with a stored copy of each placement |
+| Refusing changes of managed groups | A host cannot tell without the catalog, and changes must work without it. This is the rule only until the finalization |
 | A change stops a decommission of its group | A late report would stall a decommission that began afterwards. The planner only avoids `RemovedHosts` |
 | `--all-groups` pins the whole cluster first | It pins the other hosts' groups after its own changes instead. Otherwise a failure has to undo pins, which can undo another caller's change. Its wait for moves also [cost groups a voter](bug-removal-of-a-learner-left-two-voters.md) |
 
 ## Costs
 
 - `ManageGroup` and `SetGroupPlacement` need the group's majority. No move was possible without it before either.
-- Until the finalization, a host that was upgraded during an outage of the catalog cannot tell whether a group is managed, and refuses.
-- A host of the previous release records a placement without the voters. If no answering voter learns of it before the catalog fails, a change
-  succeeds, and is undone. No host can tell that from a group that was never managed, whose changes must work. The finalization ends this.
-  `test/upgrade` has it as an expected failure. Storing a deferred pin before each such change was rejected on paper: if the change fails, a
-  voter that returns later voids a placement that has succeeded.
+- Until the finalization, every change needs the catalog, also that of a group which was never managed. A host of the previous release
+  records a placement without the voters, so they cannot tell the two apart. Storing a deferred pin before each such change was rejected
+  on paper: if the change fails, a voter that returns later voids a placement that has succeeded.
 - The code that delivers the previous release's deferred pins stays, in `legacy_pin.go`.
 
 ## Related wrong answers
@@ -44,7 +42,7 @@ waits until the record has it. The existing comparison of `PlacementVersion` the
 | `replace 3 4` and then `replace 3 5` ended with four voters | Both learners were promoted | The second call is refused, and names `replace 4 5` |
 | After `members remove 2 --all-groups`, a group of other hosts moved to host 2 | Only the groups' own entries pinned them | The handler then pins the others in the catalog. A later request cannot tell that pin from an operator's, so `replace --all-groups` never drops a voter |
 | `members remove 3` on host 3 succeeded just after a move had removed it, and pinned nothing | A removed replica appends no entry | The same pin in the catalog |
-| Before the finalization, a host that had missed `ManageGroup` made a change without the catalog | It trusted its last record | A placement first marks a majority of the voters, and the change asks a majority. A mark is never cleared, since a record without a placement may be the older one |
+| Before the finalization, a host that had missed `ManageGroup` made a change without the catalog | It trusted its last record | It refuses. We first let a placement mark a majority of the voters, which the change then asked. That took about 130 lines, and a placement by the previous release still escaped it |
 | A decommission canceled a silent learner that `AddMember` had added | The planner took every learner for its own | The membership lists `ManualLearners`. The move proceeds beside them, or is blocked if one is to replace the leaving host |
 | A stale backup listed a group as pinned despite a later placement | A copy of the catalog came without `PinnedAt`, and any copy was used | The newest copy of each record is used, with its `PinnedAt` |
 | The runbook for a read replica ended the repair of every group | `AddNonVoter` pinned, although only requested voters promote a non-voter | It sets `NonVoterAddedAt`, which drops only such a request |

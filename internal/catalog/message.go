@@ -199,7 +199,7 @@ func (a *Agent) handleMessage(from wire.HostID, incarnation uint64, m *message) 
 	case m.PinQuery != nil:
 		a.handlePinQuery(from, m.PinQuery)
 	case m.PinAnswer != nil:
-		a.handlePinAnswer(from, m.PinAnswer)
+		a.handlePinAnswer(m.PinAnswer)
 	case m.Destroy != nil:
 		a.handleDestroyRequest(m.Destroy)
 	case m.Moves != nil && m.Catalog.Lineage == a.stored.Catalog.Lineage:

@@ -15,39 +15,23 @@ import (
 
 // pinBarrier is the state of that wait.
 type pinBarrier struct {
-	id      uint64
-	sendAt  time.Duration
-	kind    pinQueryKind
-	answers map[wire.HostID]*pinAnswer
-	// versions finds the voters of the previous release, which ignore a pinQuery.
-	versions survey
+	id     uint64
+	sendAt time.Duration
+	answer *pinAnswer // nil until the group's leader has answered
 }
 
-type pinQueryKind string
-
-const (
-	pinQueryLeader pinQueryKind = ""
-	// Until the finalization, each voter answers these from registryContent.PlacedGroups.
-	pinQueryReadMark  pinQueryKind = "read_mark"
-	pinQueryStoreMark pinQueryKind = "store_mark"
-)
-
-// pinQuery asks a voter of Group for a pinAnswer with the same ID.
+// pinQuery asks the leader of Group for a pinAnswer with the same ID.
 type pinQuery struct {
 	ID    uint64       `json:"id"`
 	Group wire.GroupID `json:"group"`
-	Kind  pinQueryKind `json:"kind,omitempty"`
 }
 
-// pinAnswer describes the sender's latest membership. For pinQueryLeader, a read barrier precedes it.
+// pinAnswer describes the leader's latest membership after a read barrier.
 type pinAnswer struct {
 	ID              uint64        `json:"id"`
 	Lineage         uint64        `json:"lineage"`
 	PinnedAt        wire.Position `json:"pinned_at,omitzero"`
 	NonVoterAddedAt wire.Position `json:"non_voter_added_at,omitzero"`
-	// These answer the other kinds.
-	Index uint64 `json:"index,omitempty"`
-	Mark  *bool  `json:"mark,omitempty"` // nil if registryContent.PlacedGroups lacks the group
 }
 
 // pinRead is the read barrier for a pinQuery of sender.
@@ -69,44 +53,31 @@ var errMembershipUnconfirmed = errors.New("a majority of the group's voters has 
 
 // passPinBarrier reports whether record shows every manual change that was committed before call began.
 func (a *Agent) passPinBarrier(call *Call, record *GroupRecord) bool {
-	call.Err = errMembershipUnconfirmed
-	call.query.Hosts = sortHosts(slices.Concat(call.query.Hosts, record.Voters)) // for their addresses and versions
-	if a.registry.GetMinProtocolVersion() >= protocol6Rules {
-		for _, answer := range a.sendPinQueries(call, record.Voters, pinQuery{Group: record.ID, Kind: pinQueryLeader}).answers {
-			if answer.Lineage == record.Lineage && !answer.PinnedAt.IsNewerThan(record.PinnedAt) &&
-				!answer.NonVoterAddedAt.IsNewerThan(record.NonVoterAddedAt) {
-				call.Err = nil
-			}
-		}
-	} else if a.markAsPlaced(call, record) {
-		call.Err = nil
+	if a.registry.GetMinProtocolVersion() < protocol6Rules {
+		return true // no membership has PinnedAt
 	}
-	return call.Err == nil
-}
-
-// sendPinQueries sends query to voters if that is due, and returns the barrier of call, which collects the answers.
-func (a *Agent) sendPinQueries(call *Call, voters []wire.HostID, query pinQuery) *pinBarrier {
-	if call.pinBarrier == nil || call.pinBarrier.kind != query.Kind {
-		call.pinBarrier = &pinBarrier{id: a.config.Random.Uint64(), kind: query.Kind, answers: map[wire.HostID]*pinAnswer{}}
+	if call.pinBarrier == nil {
+		call.pinBarrier = &pinBarrier{id: a.config.Random.Uint64()}
 	}
 	b := call.pinBarrier
+	if b.answer != nil && b.answer.Lineage == record.Lineage && !b.answer.PinnedAt.IsNewerThan(record.PinnedAt) &&
+		!b.answer.NonVoterAddedAt.IsNewerThan(record.NonVoterAddedAt) {
+		call.Err = nil
+		return true
+	}
+	call.Err = errMembershipUnconfirmed
+	call.query.Hosts = sortHosts(slices.Concat(call.query.Hosts, record.Voters)) // for their addresses
 	if a.now >= b.sendAt {
-		b.sendAt, query.ID = a.now+operatorRetryInterval.ToDuration(a.config.ElectionTimeout), b.id
-		for _, host := range voters {
-			a.send(host, &message{PinQuery: &query})
+		b.sendAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout)
+		for _, host := range record.Voters {
+			a.send(host, &message{PinQuery: &pinQuery{ID: b.id, Group: record.ID}})
 		}
 	}
-	return b
+	return false
 }
 
 func (a *Agent) handlePinQuery(sender wire.HostID, query *pinQuery) {
 	r := a.replicas.byID[query.Group]
-	if query.Kind != pinQueryLeader {
-		if r != nil && r.summary.Latest != nil {
-			a.handleMarkQuery(sender, query, r)
-		}
-		return
-	}
 	if r == nil || r.summary.Group == nil || !r.summary.Group.GetView().IsLeader || len(a.pinReads) >= maxPinReads {
 		return
 	}
@@ -130,10 +101,10 @@ func (a *Agent) answerPinQueries() {
 	})
 }
 
-func (a *Agent) handlePinAnswer(sender wire.HostID, answer *pinAnswer) {
+func (a *Agent) handlePinAnswer(answer *pinAnswer) {
 	for _, call := range a.calls {
 		if call.pinBarrier != nil && call.pinBarrier.id == answer.ID {
-			call.pinBarrier.answers[sender], call.nextAt = answer, a.now
+			call.pinBarrier.answer, call.nextAt = answer, a.now
 		}
 	}
 }

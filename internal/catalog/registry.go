@@ -141,8 +141,6 @@ type registryContent struct {
 	OutdatedLineages map[wire.GroupID]uint64 `json:"outdated_lineages,omitempty"`
 	// DeferredPins holds the pins of protocol version 5 that the catalog has yet to record.
 	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
-	// PlacedGroups says for each of this host's groups whether it may have had a placement, until protocol version 6 is finalized.
-	PlacedGroups map[wire.GroupID]bool `json:"placed_groups,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`

@@ -39,8 +39,6 @@ type replica struct {
 	recreation *Call
 	// destruction is the last request of maintainDestruction, or nil.
 	destruction *Call
-	// markRevision is that of the registry at the last change of this group in registryContent.PlacedGroups.
-	markRevision uint64
 }
 
 // replicas holds every group that this host stores, or of which the catalog has sent a record.
@@ -246,7 +244,6 @@ func (a *Agent) storeRecords(received *answer, e *exchange) {
 			r.record = record
 			r.recordAt = a.now
 			a.forgetRestoredVoterCount(r)
-			a.storePlacementMark(r, record.VoterCount > 0 || record.Target != nil)
 			a.reconcileReplica(r)
 		}
 	}

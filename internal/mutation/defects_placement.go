@@ -10,7 +10,7 @@ var placementDefects = []defect{
 	{"pin is ignored by the catalog", "catalog/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.Target = nil"},
 	{"pin keeps the requested voters", "catalog/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.VoterCount = 0"},
 	{"pin needs a change of members", "raft/membership.go", "next.PinnedAt == r.membership.PinnedAt && ", ""},
-	{"pin voids a later placement", "catalog/placement_barrier.go", " && !answer.PinnedAt.IsNewerThan(record.PinnedAt)", ""},
+	{"pin voids a later placement", "catalog/placement_barrier.go", " && !b.answer.PinnedAt.IsNewerThan(record.PinnedAt)", ""},
 	{"placement requests a move once", "catalog/placement_moves.go", "(isNew || shouldRepeat)", "isNew"},
 	{
 		"placement has no bound for a host", "catalog/placement_moves.go",

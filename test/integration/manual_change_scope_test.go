@@ -3,7 +3,6 @@ package termraft_test
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -156,23 +155,20 @@ func TestUnfinalizedChangeWithoutTheCatalogIsNotUndoneByAMissedPlacement(t *test
 			time.Sleep(recoveryBound)
 			err := c.getGroup(voters[0], 1).RemoveMember(c.newContext(), voters[2])
 			c.startHosts(catalogVoters...)
-			if absentCount == 1 {
-				c.checkError(placementErr)
-				expectTrue(c.T, errors.Is(err, termraft.ErrUpgradeNotFinalized), "RemoveMember returns %v, expected a refusal", err)
-				expectEqual(c.T, "the member count", len(c.getGroup(voters[0], 1).Status().Members), 3)
-			} else {
-				c.checkError(err)
-				c.expectSettledVoters(0, voters[:2]...)
-				c.expectErrorText(placementErr, "a majority of the group's voters")
-			}
+			c.checkError(placementErr)
+			expectError(c.T, err, termraft.ErrUpgradeNotFinalized)
+			expectEqual(c.T, "the member count", len(c.getGroup(voters[0], 1).Status().Members), 3)
 		})
 	})
 }
 
-func TestUnfinalizedChangeOfAGroupThatWasNeverManagedNeedsOnlyItsMajority(t *testing.T) {
+func TestUnfinalizedChangeOfAGroupThatWasNeverManagedNeedsTheCatalog(t *testing.T) {
 	runUnfinalizedOffCatalog(t, func(c *directoryCluster, catalogVoters, voters []hostID) {
 		c.stopHosts(append(catalogVoters, voters[2])...)
 		c.restartHosts(voters[:2]...)
+		time.Sleep(recoveryBound)
+		expectError(c.T, c.getGroup(voters[0], 1).RemoveMember(c.newContext(), voters[2]), termraft.ErrUpgradeNotFinalized)
+		c.startHosts(catalogVoters...)
 		time.Sleep(recoveryBound)
 		c.checkError(c.getGroup(voters[0], 1).RemoveMember(c.newContext(), voters[2]))
 	})

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
@@ -56,22 +55,20 @@ func TestPinThatThePreviousReleaseHasDeferredSurvivesTheUpgrade(t *testing.T) {
 
 // See journal/manual-changes.md.
 func TestPlacementOfThePreviousReleaseThatEveryVoterMissedUndoesNoChange(t *testing.T) {
-	knownissue.ExpectFailure(t, "the group is still managed", func(t *testing.T) {
-		previous, current, _ := buildCommands(t)
-		c := newCluster(t, previous)
-		c.rollHosts(current, c.hosts[5:])
-		c.runCommand(c.hosts[0], "groups", "create", "101", "--voters=6,7")
-		c.runWithoutHosts(c.hosts[5:], func() {
-			c.runCommand(c.hosts[0], "groups", "manage", "--group=101")
-			for _, h := range c.hosts[:3] {
-				c.stopHost(h)
-			}
-		})
-		if c.removeHost7() {
-			for _, h := range c.hosts[:3] {
-				c.startHost(h, previous)
-			}
-			c.expectLastingRemoval()
+	previous, current, _ := buildCommands(t)
+	c := newCluster(t, previous)
+	c.rollHosts(current, c.hosts[5:])
+	c.runCommand(c.hosts[0], "groups", "create", "101", "--voters=6,7")
+	c.runWithoutHosts(c.hosts[5:], func() {
+		c.runCommand(c.hosts[0], "groups", "manage", "--group=101")
+		for _, h := range c.hosts[:3] {
+			c.stopHost(h)
 		}
 	})
+	if c.removeHost7() {
+		for _, h := range c.hosts[:3] {
+			c.startHost(h, previous)
+		}
+		c.expectLastingRemoval()
+	}
 }
