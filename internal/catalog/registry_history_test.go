@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -23,6 +24,19 @@ func TestMovedDirectoryDrawsAHistoryIDWithAnyMinimumVersion(t *testing.T) {
 		if err != nil || registry.GetHistoryID() != expectedID || content.History.ID != expectedID {
 			t.Errorf("with MinProtocolVersion %d, the history id is %d, and %d in the host state (%v); expected %d",
 				minProtocolVersion, registry.GetHistoryID(), content.History.ID, err, expectedID)
+		}
+	}
+}
+
+// Only this rule protects a database that has no history tag yet.
+func TestEarlierHistoryIsSharedOnlyUpToTheLastIndexAtItsEnd(t *testing.T) {
+	const earlierID, group = 7, 1
+	registry := &Registry{content: registryContent{
+		History: history{ID: 8, EarlierIDs: []uint64{earlierID}, LastIndexes: map[wire.GroupID]uint64{group: 10}},
+	}}
+	for appliedIndex, expected := range map[uint64]task.HistoryMatch{10: task.HistoryShared, 11: task.HistoryForeign} {
+		if match := registry.CompareHistory(earlierID, group, appliedIndex); match != expected {
+			t.Errorf("CompareHistory returns %v at appliedIndex %d, expected %v", match, appliedIndex, expected)
 		}
 	}
 }

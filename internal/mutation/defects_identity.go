@@ -33,7 +33,6 @@ var wholeHostDefects = []defect{
 	{"database of a copied cluster is resumed", "loop/database.go", " && d.history != task.HistoryForeign", ""},
 	{"database keeps the label of an earlier history", "loop/database.go", " || d.history != task.HistoryOwn", ""},
 	{"label precedes its history id", "loop/database.go", "isHistoryDurable && ", "(isHistoryDurable || true) && "},
-	{"earlier history has no last index", "catalog/registry_history.go", " && appliedIndex <= own.LastIndexes[group]", ""},
 	{"peer's history id is not stored", "catalog/registry_history.go", "if g.Incarnation != 0 {", "if false {"},
 	{"empty host takes no history id", "catalog/registry_history.go", "r.content.History.ID = g.HistoryID", ""},
 	{"recovery takes silence for loss", "catalog/recovery.go", "case stored == nil || ", "case true || "},
