@@ -55,6 +55,7 @@ func TestHostCommandsRefuseUnknownRunningAndMemberHosts(t *testing.T) {
 	c.runCommand(0, "3     decommissioned", "hosts list")
 	c.startHost(3)
 	c.processes[3].waitForOutput("host 3 is decommissioned")
+	c.processes[3].waitForOutput("listening for clients")
 	c.runCommand(1, "host 3 is decommissioned", "catalog rebuild --confirm", 3)
 	c.runCommand(3, "This host is decommissioned", "status", 3)
 	c.runCommand(0, "3     decommissioned", "hosts list", 3, 1)
