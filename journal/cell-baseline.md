@@ -14,6 +14,18 @@ done
 
 `/tmp/cell/termraft` runs the same on the checkout's library, with a real upgrade. The build script names the previous release.
 
+## Results on an idle machine
+
+`calm.json`, in three alternating runs on a 32-core AMD EPYC VM. Each passed, and every write committed. Times are in ms. The other four
+scenarios have yet to run there.
+
+| Phase | Library | Writes: p50 | Writes: p99 | Reads: p99 | Longest gap |
+|---|---|---|---|---|---|
+| Calm | 91aca88 | 12.9, 11.7, 13.4 | 47, 45, 47 | 57, 52, 55 | 134, 135, 131 |
+| Calm | 307655d | 20.9, 11.6, 13.1 | 73, 41, 49 | 81, 47, 59 | 192, 96, 116 |
+| Churn | 91aca88 | 13.7, 14.0, 12.5 | 54, 48, 44 | 60, 56, 50 | 205, 168, 163 |
+| Churn | 307655d | 12.1, 12.9, 13.1 | 44, 54, 48 | 49, 59, 56 | 194, 251, 198 |
+
 ## Results on a saturated machine
 
 **These figures measure a lack of CPU time, and are no basis for a comparison. Repeat them on an idle machine.** Each is one run on a

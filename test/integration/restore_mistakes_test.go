@@ -16,7 +16,8 @@ import (
 )
 
 // runHostBriefly lets host id answer the restored hosts that wait for it, without starting any group.
-func (c *directoryCluster) runHostBriefly(id hostID) { c.runHostWithoutGroups(id, time.Millisecond) }
+// Their first request may precede its start, so it runs until they have repeated that, but not until an election.
+func (c *directoryCluster) runHostBriefly(id hostID) { c.runHostWithoutGroups(id, electionTimeout/20) }
 
 func (c *directoryCluster) runHostWithoutGroups(id hostID, duration time.Duration) {
 	c.Helper()
