@@ -1,6 +1,7 @@
 package main
 
 var engineDefects = []defect{
+	{"database is not synced after a restore", "apply/snapshot.go", "if err == nil && m.Database != nil {", "if false {"},
 	{"failed write is not repeated", "engine/disk.go", "if !e.sleep(backoff) {", "if e.sleep(backoff) || true {"},
 	{"failed write is reported as durable", "engine/disk.go", "postResult(err)", "postResult(nil)"},
 	{"backoff of writes has no bound", "engine/disk.go", "min(2*backoff, maxDiskBackoff.ToDuration(timeout))", "8 * backoff"},

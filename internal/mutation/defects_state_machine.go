@@ -11,8 +11,6 @@ var stateMachineDefects = []defect{
 		" && r.machine.database.index >= r.raft.GetSnapshot().GetCommandIndex()", ""},
 	{"database is restored under its old limit", "loop/database.go", "r.raft.SetDatabaseLimit(0)", ""},
 	{"database limit need not be durable", "loop/database.go", "if r.raft.GetDurableID() == 0 {", "if false {"},
-	{"database is not synced after a restore", "apply/snapshot.go",
-		"if err == nil && m.Database != nil {", "if false {"},
 	{"database is compacted past its sync", "apply/database.go", "if m.commandIndex <= durableIndex {", "if true {"},
 	{"database resumes without its sessions", "apply/database.go",
 		"if entry.Kind == wire.EntrySession {", "if false {"},
