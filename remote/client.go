@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/dial"
 )
 
 // DefaultMaxSessionWindow is the default of [ClientConfig].MaxSessionWindow.
@@ -111,9 +112,10 @@ func NewClient(config ClientConfig) (*Client, error) {
 			return slices.Concat(hosts[first:], hosts[:first])
 		}
 	}
+	dialer := new(dial.Dialer)
 	if config.Dial == nil {
 		config.Dial = func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return dialer.Dial(ctx, address)
 		}
 	}
 	client := &Client{
@@ -135,6 +137,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	client.monitor.ticker = time.NewTicker(time.Hour)
 	client.monitor.ticker.Stop()
 	client.ctx, client.cancel = context.WithCancel(context.Background())
+	context.AfterFunc(client.ctx, dialer.Close)
 	client.goroutines.Go(client.runTimers)
 	return client, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/dial"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -153,7 +154,7 @@ func (p *peer) reportDialFailures(failures []error, downtime time.Duration) {
 		if downtime >= 3*t.config.Timeout { // hosts that start or restart together are briefly down for each other
 			t.warnings.logWarning("peer is down", p.id, "error", err)
 		}
-	case isDNSError(err):
+	case dial.IsLookupError(err):
 		t.warnings.logWarning("cannot connect to peer: DNS lookup failed", p.id, "error", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		t.warnings.logWarning("peer does not answer", p.id, "error", err)

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/dial"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -111,7 +112,7 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 		if cause == nil && errors.Is(err, os.ErrDeadlineExceeded) {
 			cause = context.DeadlineExceeded
 		}
-		if cause != nil && isDNSError(err) {
+		if cause != nil && dial.IsLookupError(err) {
 			cause = fmt.Errorf("%w: %w", err, cause)
 		}
 		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}

@@ -10,11 +10,13 @@ import (
 	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/dial"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -37,6 +39,7 @@ type Stats struct {
 // Transport sends and receives frames.
 type Transport struct {
 	config      Config
+	dialer      *dial.Dialer // nil with a custom Config.Dial
 	serverTLS   *tls.Config
 	warnings    *warningLog
 	connections connectionRegistry
@@ -80,7 +83,12 @@ func New(config Config) (*Transport, error) {
 		boot: rand.Uint64() | 1, peers: map[wire.HostID]*peer{}, ticker: ticker{wake: make(chan struct{}, 1)},
 	}
 	if config.Dial == nil {
-		t.config.Dial = t.dialTCP
+		t.dialer = &dial.Dialer{ReportSlowLookup: func(host string) {
+			t.warnings.logWarning("DNS lookup is slow; querying all name servers", 0, "name", host)
+		}}
+		t.config.Dial = func(ctx context.Context, _ wire.HostID, address string) (net.Conn, error) {
+			return t.dialer.Dial(ctx, address)
+		}
 	}
 	if config.TLS != nil {
 		t.config.TLS = config.TLS.Clone()
@@ -195,6 +203,9 @@ func (t *Transport) stopGoroutines() {
 	case <-time.After(flushTime + exitTimeout):
 		t.cancel()
 		t.warnings.logWarning("closed the transport with a call still blocked in Listener, Dial or a connection", 0)
+	}
+	if t.dialer != nil {
+		t.dialer.Close()
 	}
 	t.warnings.closeLog()
 }
