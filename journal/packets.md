@@ -103,6 +103,10 @@ In calm runs, waiting for two fixed followers did not lengthen the tail as we ha
 After a cut, the longest gap was 357-540 against 351-438, probably because the followers with shorter logs cannot win. The remaining price is that an entry is on only three disks for up to 31 ms, and that a call can wait
 that long if one of the two fails. A lone entry after a pause still goes to all: saving its packets would need delays of 100 ms.
 
+It was later deleted, without a new measurement. It applied only to batches without a forwarded entry, and with calls on any replica or through `remote`'s
+failover nearly every batch of a busy stream has one. Its gain was about a fifth of p99 on saturated one-core machines, and it made the tail under packet loss
+worse. It also contradicts a commit rule that counts more stored copies than a majority, since each such commit would wait for a second sync.
+
 ## What gained nothing
 
 | Option | Result |

@@ -30,6 +30,3 @@ func (m *QueueMeter) GetDelay() time.Duration { return min(m.delay, maxFloorMult
 
 // IsCongested reports whether queueDelay shows that packets are expensive, even if it lengthens no interval yet.
 func IsCongested(queueDelay time.Duration) bool { return queueDelay > usualQueueDelay/2 }
-
-// HasBacklog reports whether queueDelay exceeds what the frames of one round cause.
-func HasBacklog(queueDelay time.Duration) bool { return queueDelay > usualQueueDelay }

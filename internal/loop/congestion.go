@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/hold"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
 )
 
@@ -12,6 +11,10 @@ import (
 
 // maxQueueDelay bounds the interval between rounds to about what maxRoundCost allows.
 const maxQueueDelay = timing.ET / 160
+
+// congestedNoticeDelay is the longest wait of a congested host's commit reports. With the default election timeout it is
+// just below TCP's delay of an acknowledgement, so the frame replaces a packet without data.
+const congestedNoticeDelay = timing.ET / 32
 
 func (l *Loop) isCongested() bool { return hold.IsCongested(l.getQueueDelay()) }
 
@@ -21,7 +24,7 @@ func (l *Loop) getQueueDelay() time.Duration {
 
 func (l *Loop) getNoticeDelay() time.Duration {
 	if l.isCongested() {
-		return raft.PostponedDelay.ToDuration(l.environment.ElectionTimeout)
+		return congestedNoticeDelay.ToDuration(l.environment.ElectionTimeout)
 	}
 	return commitNoticeDelay.ToDuration(l.environment.ElectionTimeout)
 }

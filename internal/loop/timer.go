@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
@@ -170,7 +169,6 @@ func (l *Loop) tick() {
 	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.planHeartbeats()
-	e.HasPacketBacklog = hold.HasBacklog(l.getQueueDelay())
 	l.dropStaleReads()
 	e.TickBatches()
 	l.restartHousekeeping()

@@ -14,7 +14,5 @@ var roundDefects = []defect{
 var congestionDefects = []defect{
 	{"congested host omits every heartbeat", "loop/congestion.go", "&& isNextTickInTime", "&& (isNextTickInTime || true)"},
 	{"omitted heartbeats count as a list of groups", "loop/congestion.go", "t.ticks[0].step = t.ticks[1].step", ""},
-	{"batch goes to all despite a backlog", "raft/majority_first.go", "return m.fastest", "return allLinks"},
-	{"postponed batch waits for another message", "raft/majority_first.go", "else if wasEmpty {", "else if wasEmpty && false {"},
 	{"transfer waits for the next heartbeats", "raft/leader.go", "!r.isSteady() || l.heartbeatAt == 0", "l.heartbeatAt == 0"},
 }

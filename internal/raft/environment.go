@@ -38,8 +38,6 @@ type Environment struct {
 	TicksPerRound int
 	// OmitsHeartbeats says that in the current tick only the leaders that wait for responses send heartbeats.
 	OmitsHeartbeats bool
-	// HasPacketBacklog is the result of hold.HasBacklog at the last tick.
-	HasPacketBacklog bool
 
 	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized, once that is durable.
 	IsProtocol6Finalized bool

@@ -23,7 +23,6 @@ type stream struct {
 	peakBytes int
 	// isRetired says that the stream is no longer in batchSender.streams.
 	isRetired bool
-	majority  majority
 }
 
 // followerSet has one bit for each index of leadership.followers. It cannot hold those beyond the 64th.
@@ -180,9 +179,8 @@ func (e *Environment) sealBatch(s *stream) {
 	if s.open == nil {
 		return
 	}
-	urgent := e.selectUrgentLinks(s)
-	for i, link := range s.links {
-		sendBatchMessage(e, link, wire.Batch{Number: s.open.number, Records: s.encoded}, urgent&(1<<i) != 0)
+	for _, link := range s.links {
+		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.Batch{Number: s.open.number, Records: s.encoded})
 	}
 	e.announceOrigins(s.open)
 	s.open = nil

@@ -22,7 +22,7 @@ type batchSender struct {
 	undecidedCount int
 	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
 	answered fifo.Queue[*sentBatch]
-	// postponed lists the links on which a Batch or a BatchCommitted may wait for another message to share its packet.
+	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
 	spare     []*sentBatch
 	// The remaining fields are scratch space.
@@ -40,9 +40,6 @@ type sentBatch struct {
 	quorumCount int
 	// awaitedBy has the bit of each of links that has forwarded one of the entries.
 	awaitedBy uint64
-	// measuredMajority is that of the batch's stream, if the batch was sent to all links at once. The order of their
-	// answers then selects its fastest links.
-	measuredMajority *majority
 	// committedCount is the number of leading records that are known to be committed.
 	committedCount int
 	isReported     bool
@@ -99,7 +96,7 @@ func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
 	if b.answers == 0 {
 		e.sender.answered.Push(b)
 	}
-	e.recordAnswer(b, slices.Index(b.links, from))
+	b.answers |= 1 << slices.Index(b.links, from)
 	for i := range b.records {
 		record := &b.records[i]
 		if !m.Includes(i) || !record.isCurrent() {
@@ -161,7 +158,7 @@ func (e *Environment) reportCommit(b *sentBatch) {
 		}
 	}
 	for i, link := range b.links {
-		sendBatchMessage(e, link, wire.BatchCommitted{BatchReport: report}, b.awaitedBy&(1<<i) != 0)
+		e.sendCommitReport(link, report, b.awaitedBy&(1<<i) != 0)
 	}
 	e.sender.excluded = report.Excluded
 	b.isReported = true
@@ -169,10 +166,22 @@ func (e *Environment) reportCommit(b *sentBatch) {
 	e.sender.releaseIfFinished(b)
 }
 
+// sendCommitReport adds report to the data lane of link. Unless isAwaited is set, it waits there for another message or
+// for SendPostponedMessages.
+func (e *Environment) sendCommitReport(link *Link, report wire.BatchReport, isAwaited bool) {
+	wasEmpty := len(link.Buffers[wire.LaneData]) == 0
+	addMessage(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchCommitted{BatchReport: report})
+	if isAwaited || len(link.Full[wire.LaneData]) > 0 {
+		e.Enqueue(link)
+	} else if wasEmpty {
+		e.sender.postponed = append(e.sender.postponed, link)
+	}
+}
+
 // HasPostponedMessages reports whether SendPostponedMessages is needed.
 func (e *Environment) HasPostponedMessages() bool { return len(e.sender.postponed) > 0 }
 
-// SendPostponedMessages sends the batches and commit reports that no call waits for, and that no frame has carried yet.
+// SendPostponedMessages sends the commit reports that no call waits for, and that no frame has carried yet.
 func (e *Environment) SendPostponedMessages() {
 	for _, link := range e.sender.postponed {
 		if len(link.Buffers[wire.LaneData]) > 0 {

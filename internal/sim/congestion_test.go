@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/loop"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -68,40 +66,5 @@ func TestLongerRoundAfterOmittedHeartbeatsCausesNoElection(t *testing.T) {
 		})
 		s.commitFor(5 * electionTimeout)
 		s.holds = nil
-	})
-}
-
-// getBackloggedSettings returns one group on five hosts whose queue delay is long enough for a backlog.
-func getBackloggedSettings() settings {
-	s := getScriptSettings(5)
-	s.networkDelay, s.diskDelay, s.disableBalancing = 5*time.Millisecond, 100*time.Microsecond, true
-	return s
-}
-
-func TestLeaderWithAPacketBacklogSendsBatchesToAMajorityFirst(t *testing.T) {
-	runScript(t, getBackloggedSettings(), 5, func(s *script) {
-		s.commitFor(3 * electionTimeout)
-		frameCount, firstIndex := 0, s.getLastIndex(1)
-		s.network.intercept = func(from wire.HostID, frame loop.Frame) bool {
-			if from == 1 && hasMessage(frame.Data, wire.KindBatch) {
-				frameCount++
-			}
-			return true
-		}
-		s.commitFor(3 * electionTimeout)
-		entryCount := int(s.getLastIndex(1) - firstIndex)
-		s.require(frameCount < entryCount*7/2, "%d frames for %d entries, expected fewer than 3.5 each", frameCount, entryCount)
-	})
-}
-
-// Two followers go silent, which for some seeds are among the fastest. No further batch carries the entry to the others.
-func TestPostponedBatchCommitsWithoutTheFastestFollowers(t *testing.T) {
-	runScript(t, getBackloggedSettings(), 20, func(s *script) {
-		s.commitFor(3 * electionTimeout)
-		s.cutRoutes(1, 2, 3)
-		c := s.getReplica(1).propose(0)
-		s.waitForSuccess(c)
-		limit := raft.PostponedDelay.ToDuration(electionTimeout) + 3*s.settings.networkDelay
-		s.require(c.endedAt-c.startedAt < limit, "the call took %v, expected less than %v", c.endedAt-c.startedAt, limit)
 	})
 }
