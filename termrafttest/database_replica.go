@@ -19,6 +19,8 @@ type databaseReplica[M termraft.StateMachine] struct {
 	// syncedIndex and syncedLabel are what the last SyncState has promised.
 	syncedIndex        uint64
 	label, syncedLabel string
+	// firstAppliedIndex is that of the first entry that this replica has applied, or 0. An earlier state may lack a tag.
+	firstAppliedIndex uint64
 	// isRestoring lasts from the start of a Restore to the next SyncState.
 	isRestoring, hasViolation bool
 }
@@ -102,8 +104,22 @@ func (r *databaseReplica[M]) SyncState() (uint64, error) {
 // ApplyBatch implements termraft.BatchApplier.
 func (r *databaseReplica[M]) ApplyBatch(entries []termraft.Entry, values []any) error {
 	err := r.batchReplica.ApplyBatch(entries, values)
+	if err == nil && r.firstAppliedIndex == 0 && len(entries) > 0 {
+		r.firstAppliedIndex = entries[0].Index
+		if tagErr := checkTag(r, entries[len(entries)-1].Index); tagErr != nil {
+			r.history.cluster.reportViolation("the database of group %d on host %d: %v", r.history.group, r.host, tagErr)
+		}
+	}
 	r.checkStep()
 	return err
+}
+
+// checkTag fails if database, which has applied the entry at index, has stored no tag with it.
+func checkTag(database termraft.HistoryTagger, index uint64) error {
+	if tag, err := database.LoadHistoryTag(); err == nil && tag == "" {
+		return fmt.Errorf("after entry %d, LoadHistoryTag returns %q, expected the tag of SetHistoryTag", index, tag)
+	}
+	return nil
 }
 
 // Restore implements termraft.StateMachine.
@@ -165,6 +181,10 @@ func (r *databaseReplica[M]) checkImage(machine M) error {
 		return fmt.Errorf("SyncState has followed the label %q, but LoadLabel then returns %q", r.syncedLabel, label)
 	case !isKnown:
 		return fmt.Errorf("LoadAppliedIndex returns %d, which is the index of no applied entry", index)
+	case r.firstAppliedIndex != 0 && index >= r.firstAppliedIndex:
+		if err := checkTag(persistent, index); err != nil {
+			return err
+		}
 	}
 	state, err := r.history.cluster.formatState(machine)
 	r.history.addSample(&sample{host: r.host, entryCount: entryCount, isPowerLoss: true, state: state}, err)

@@ -34,7 +34,7 @@ type fileCounter struct {
 
 func (c *fileCounter) Apply(entry termraft.Entry) any {
 	if c.defect == "index before its changes" {
-		c.Index = entry.Index
+		c.Index, c.Tag = entry.Index, c.nextTag
 		_ = c.writeFile() // it cannot fail in memory
 	}
 	if c.defect == "modified data" {
@@ -43,7 +43,10 @@ func (c *fileCounter) Apply(entry termraft.Entry) any {
 	if c.defect == "dropped label" && string(entry.Data) == "drop" {
 		c.Label = ""
 	}
-	c.Index, c.Tag = entry.Index, c.nextTag
+	if c.defect != "no tag in Apply" {
+		c.Tag = c.nextTag
+	}
+	c.Index = entry.Index
 	c.Total += uint64(len(entry.Data))
 	return c.Total
 }
@@ -83,7 +86,11 @@ func (c *fileCounter) SyncState() (uint64, error) {
 }
 
 func (c *fileCounter) writeFile() error {
-	content, _ := json.Marshal(c.fileContent)
+	stored := c.fileContent
+	if c.defect == "tag only in memory" {
+		stored.Tag = nil
+	}
+	content, _ := json.Marshal(stored)
 	_ = c.disk.Remove(c.path + ".new") // a power loss may have left it
 	file, err := c.disk.Create(c.path + ".new")
 	if err != nil {
@@ -135,6 +142,8 @@ func TestReportsDefectiveDatabases(t *testing.T) {
 	for defect, expected := range map[string][]string{
 		"unsynced index":           {"a power loss breaks the database of group 1", "but LoadAppliedIndex then returns 0"},
 		"index before its changes": {"after a power loss"},
+		"no tag in Apply":          {"group 1", `LoadHistoryTag returns ""`},
+		"tag only in memory":       {"a power loss breaks the database of group 1", `LoadHistoryTag returns ""`},
 		"panic":                    {"LoadAppliedIndex of group 1", "not implemented"},
 	} {
 		t.Run(defect, func(t *testing.T) {
