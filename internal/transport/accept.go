@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
-	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -29,7 +28,7 @@ func (t *Transport) acceptConnections() {
 			return
 		case err == nil:
 			sequence := t.lastSequence.Add(1)
-			accepted := &socket{Conn: rawio.Wrap(conn)}
+			accepted := newSocket(conn)
 			if !slots.acquireSlot(accepted, t.config.Timeout/silenceDivisor, t.closing) {
 				accepted.abort()
 				return

@@ -48,6 +48,8 @@ type connection struct {
 
 	// frameEndBytes is the number of written bytes that the peer must confirm, and confirmedBytes how many it has.
 	frameEndBytes, confirmedBytes atomic.Uint64
+	// expectedNumber is that of the next frame to deliver, or zero. A keepalive acknowledges the frames before it.
+	expectedNumber atomic.Uint64
 	// reportedBytes is the number of read bytes for which the peer needs no further keepalive.
 	reportedBytes                                             atomic.Uint64
 	hasUnreportedFrame, isKeepaliveDue, hasKeepaliveSinceTick atomic.Bool
@@ -67,6 +69,7 @@ type connection struct {
 type tickState struct {
 	minSilenceTimeout, silenceTimeout time.Duration
 	silentTime, stableTime, idleTime  time.Duration
+	segments                          segmentCounts // at the start of the window of recordSegmentCounts
 	readBytesAtTick                   uint64
 	// isStarted says that either host has begun to send, so that the dialer has not discarded the connection.
 	isStarted bool

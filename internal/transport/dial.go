@@ -14,7 +14,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/dial"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
-	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -43,6 +42,8 @@ type addressDialer struct {
 	relay     wire.HostID   // the host at address that tunnels to peer, or 0
 	path      []wire.HostID // the hosts from which a relayed connection has come to this one, its dialer first
 	target    wire.HostID   // of the tunnel, on laneTunnel
+	// avoidsLoss makes the relay refuse the tunnel if its own link to the target is lossy.
+	avoidsLoss bool
 }
 
 // dialWithProbes returns the first connection to complete its handshake. The first attempt has a long timeout, for a
@@ -118,7 +119,7 @@ func (d *addressDialer) dialOnce(ctx, connectCtx context.Context) dialResult {
 		return dialResult{err: fmt.Errorf("dial %s: %w", d.address, cmp.Or(cause, err))}
 	}
 	connection := &connection{
-		socket: &socket{Conn: rawio.Wrap(conn)}, sequence: t.lastSequence.Add(1), isDialed: true,
+		socket: newSocket(conn), sequence: t.lastSequence.Add(1), isDialed: true,
 		address: d.address, relay: d.relay,
 	}
 	connection.ctx, connection.cancel = t.connections.registerConnection(t.ctx, d.peer)
@@ -166,7 +167,7 @@ func (d *addressDialer) sendHello(ctx context.Context, connection *connection) e
 	}
 	request := hello{
 		versions: config.GetVersions(), clusterID: config.ClusterID, from: config.HostID, to: d.peer, lane: d.lane,
-		handshakeInfo: string(config.GetHandshakeInfo()), target: d.target, path: d.path,
+		handshakeInfo: string(config.GetHandshakeInfo()), target: d.target, path: d.path, avoidsLoss: d.avoidsLoss,
 	}
 	if _, err := connection.stream.Write(request.encode()); err != nil {
 		return err

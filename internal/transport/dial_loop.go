@@ -25,10 +25,11 @@ const (
 type dialPurpose uint8
 
 const (
-	purposeNone        dialPurpose = iota
-	purposeConnect                 // a lane has no sender
-	purposeCheckSender             // the peer is suspected, so the data lane's sender may be dead
-	purposeLeaveRelay              // a sender is relayed, and the direct route may work again
+	purposeNone           dialPurpose = iota
+	purposeConnect                    // a lane has no sender
+	purposeCheckSender                // the peer is suspected, so the data lane's sender may be dead
+	purposeLeaveRelay                 // a sender is relayed, and the direct route may work again
+	purposeLeaveLossyLink             // the direct link loses packets
 )
 
 type dialTask struct {
@@ -92,6 +93,8 @@ func (p *peer) selectTask() (task dialTask, dueAt time.Time) {
 		}
 	case p.needsSenderCheck():
 		return dialTask{purposeCheckSender, data}, d.checkedAt.Add(d.checkDelay)
+	case p.quality.isRerouteDue:
+		return dialTask{purposeLeaveLossyLink, data}, dueAt
 	case p.isRelayed():
 		return dialTask{purposeLeaveRelay, data}, d.probedAt.Add(t.config.Timeout)
 	}
@@ -161,9 +164,12 @@ func (p *peer) runDials() {
 		}
 		ctx, cancel := context.WithCancel(t.ctx)
 		d.task, d.cancelTask = task, cancel
-		if task.purpose == purposeLeaveRelay {
+		switch task.purpose {
+		case purposeLeaveRelay:
 			p.probeDirectRoute(ctx)
-		} else {
+		case purposeLeaveLossyLink:
+			p.leaveLossyLink(ctx, task.lane)
+		default:
 			p.connectLane(ctx, task)
 		}
 		d.task = dialTask{}
@@ -237,6 +243,7 @@ func (p *peer) useConnection(l *laneState, next *connection) {
 	t, d := p.transport, &p.dials
 	// The lanes share one route. If that of l is dead, the others would take a whole silence timeout to notice.
 	isRouteDead := l.sender != nil
+	hasBecomeLossy := isRouteDead && l.sender.relay == 0 && p.recordStall()
 	for sender := range p.listSenders {
 		if isRouteDead || next.relay != 0 && sender.relay == 0 && l.index != wire.LaneBulk {
 			sender.lane.replaceSender()
@@ -245,9 +252,10 @@ func (p *peer) useConnection(l *laneState, next *connection) {
 	if next.relay != 0 {
 		d.directSuccessCount, d.probedAt = 0, time.Now()
 	} else {
-		p.dialedAddress = next.address
+		p.recordDialedAddress(next)
 	}
-	if l.sender != nil { // replaceSender has adopted a connection of the peer
+	// replaceSender may have adopted a connection of the peer.
+	if l.sender != nil || hasBecomeLossy && next.relay == 0 {
 		t.runUnlocked(next.discardConnection)
 		return
 	}
@@ -285,19 +293,18 @@ func (p *peer) endBackoff() { p.dials.retryAt = p.dials.failedAt.Add(minRedialDe
 // probeDirectRoute dials the peer directly, and ends the relayed senders once that has worked often enough.
 func (p *peer) probeDirectRoute(ctx context.Context) {
 	t, d := p.transport, &p.dials
-	var direct *connection
-	t.runUnlocked(func() {
-		ctx, cancel := context.WithTimeout(ctx, t.config.getProbeTimeout())
-		defer cancel()
-		direct, _ = p.dialDirectly(ctx, wire.LaneControl)
-		direct.discardConnection()
-	})
+	dialCount, isWorking := 1, false
+	if p.isLinkLossy() {
+		dialCount = lossyProbeDialCount
+	}
+	t.runUnlocked(func() { isWorking = p.checkDirectLink(ctx, dialCount) })
 	d.probedAt = time.Now()
-	if d.directSuccessCount++; direct == nil {
+	if d.directSuccessCount++; !isWorking {
 		d.directSuccessCount = 0
 	}
 	for sender := range p.listSenders {
 		if sender.relay != 0 && d.directSuccessCount >= stableProbeCount {
+			p.quality.isLossy = false
 			sender.endGracefully()
 		}
 	}

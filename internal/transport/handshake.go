@@ -33,14 +33,19 @@ type hello struct {
 	lane          wire.Lane
 	handshakeInfo string
 	// Only laneTunnel has these. See addressDialer.
-	target wire.HostID
-	path   []wire.HostID
+	target     wire.HostID
+	path       []wire.HostID
+	avoidsLoss bool
 }
 
 func (h hello) encode() []byte {
 	body := wire.AppendUvarint(wire.AppendUvarint(nil, h.versions.Max), h.versions.Min)
 	body = wire.AppendBytes(body, []byte(h.clusterID))
-	body = append(wire.AppendUvarint(wire.AppendUvarint(body, h.from), h.to), byte(h.lane))
+	lane := h.lane
+	if h.avoidsLoss && lane == laneTunnel {
+		lane = laneLosslessTunnel
+	}
+	body = append(wire.AppendUvarint(wire.AppendUvarint(body, h.from), h.to), byte(lane))
 	body = wire.AppendBytes(body, []byte(h.handshakeInfo))
 	if h.lane == laneTunnel {
 		body = wire.AppendUvarint(body, h.target)
@@ -68,6 +73,9 @@ func readHello(source io.Reader, acceptorVersions VersionRange) (hello, error) {
 		to:            wire.HostID(d.ReadUvarint()),
 		lane:          wire.Lane(d.ReadUint8()),
 		handshakeInfo: string(d.ReadBytes()),
+	}
+	if h.lane == laneLosslessTunnel {
+		h.lane, h.avoidsLoss = laneTunnel, true
 	}
 	if h.lane == laneTunnel {
 		h.target = wire.HostID(d.ReadUvarint())

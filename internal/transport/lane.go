@@ -13,7 +13,8 @@ import (
 // maxRedialsPerTimeout limits the dials that follow the losses of one lane's connections.
 const maxRedialsPerTimeout = 10
 
-// laneState holds the queue and the connections of one lane to one peer. Transport.mutex guards it, except for queue.
+// laneState holds the queue and the connections of one lane to one peer. Transport.mutex guards it, except for queue,
+// sent and received.
 //
 // A host sends on one connection at a time, the sender, and delivers from one, the receiver. They are the same unless
 // the connection is relayed, or both hosts have just dialed at once.
@@ -26,6 +27,9 @@ type laneState struct {
 	queueMutex sync.Mutex
 	queue      frameQueue
 	sender     *connection
+
+	sent     sendHistory
+	received receiveHistory
 
 	receiver *connection
 	// latestStart and latestSequence are those of the latest receiver, and outlast it.
@@ -50,10 +54,18 @@ func (l *laneState) takeQueue(c *connection, batch *frameQueue) (isSender bool) 
 	return l.sender == c
 }
 
+func (l *laneState) isSender(c *connection) bool {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	return l.sender == c
+}
+
 // dropQueue drops the frames of a lane that has no sender.
 func (l *laneState) dropQueue() {
 	var batch frameQueue
-	l.takeQueue(nil, &batch)
+	if l.takeQueue(nil, &batch) {
+		l.sent.dropFrames()
+	}
 	l.peer.transport.framesDropped.Add(batch.frameCount)
 }
 
@@ -109,7 +121,7 @@ func (l *laneState) attachSender(c *connection) {
 	t.lastGeneration++
 	c.start = startSignal{
 		boot: t.boot, generation: t.lastGeneration, timeout: t.config.Timeout, silenceTimeout: c.silenceTimeout,
-		isRelayed: c.relay != 0,
+		isRelayed: c.relay != 0, isLinkLossy: c.relay != 0 && l.peer.isLinkLossy(),
 	}
 	l.setSender(c)
 	t.flushingCount++
@@ -175,6 +187,13 @@ func (l *laneState) replaceReceiver(c *connection, start startSignal) (previous 
 		return nil, false
 	}
 	previous = l.receiver
+	wasRelayed := l.latestStart.isRelayed
+	if start.isLinkLossy {
+		l.peer.avoidLossyLink()
+	}
+	for index := range l.peer.lanes {
+		l.peer.lanes[index].sent.setRecipientBoot(start.boot)
+	}
 	l.receiver, l.latestStart, l.latestSequence = c, start, c.sequence
 	c.isStarted = true
 	c.setPeerTimeout(start.timeout)
@@ -186,7 +205,11 @@ func (l *laneState) replaceReceiver(c *connection, start startSignal) (previous 
 	l.adoptReceiver()
 	// Each host has dialed before it read the other's start signal. Only one may give way, or both connections would end.
 	mustGiveWay := l.peer.transport.config.HostID > l.peer.id
-	if s := l.sender; s != nil && s != c && l.canAdoptReceiver() && (mustGiveWay || s.relay != 0) {
+	if s := l.sender; s != nil && s.relay != 0 {
+		// The peer may have dialed before it read that the link is lossy. If it has abandoned its tunnel, it knows.
+		mustGiveWay = !l.peer.isLinkLossy() || wasRelayed
+	}
+	if s := l.sender; s != nil && s != c && l.canAdoptReceiver() && mustGiveWay {
 		// A peer abandons its sender without an end signal only if the route is dead, and a dead tunnel cannot be drained.
 		if s.relay != 0 && previous != nil && !previous.hasReadEnd.Load() {
 			l.replaceSender()

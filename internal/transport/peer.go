@@ -36,6 +36,8 @@ type peer struct {
 	suspectedAt time.Time     // or zero
 	// dialedAddress is the address of the last direct connection that this host has dialed.
 	dialedAddress string
+	working       workingAddress
+	quality       linkQuality
 	dials         dialState
 }
 
@@ -117,6 +119,10 @@ func (p *peer) handleTick(interval time.Duration) {
 		c.handleTick(interval)
 		hasConnection = true
 		hasHeartbeats = hasHeartbeats || c.lane.index == wire.LaneControl && !c.isIdle()
+	}
+	p.measureLoss()
+	for index := range p.lanes {
+		p.lanes[index].sent.releaseMemory()
 	}
 	for c := range p.listSenders {
 		// A peer that takes this host for a group peer sends heartbeats, and would dial an idle data lane again.

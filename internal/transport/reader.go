@@ -17,6 +17,8 @@ type readerState struct {
 	frames frameReader
 	// isReceiving says that the connection has been its lane's receiver.
 	isReceiving bool
+	// duplicateCount is the number of further frames that an earlier connection may have delivered.
+	duplicateCount uint64
 	// assembly holds the fragments of the incomplete frame.
 	assembly []byte
 	// progressAt is when the reader last waited between two frames, or reported progress.
@@ -60,8 +62,12 @@ func (c *connection) deliverFromBuffer(frame []byte) error {
 func (c *connection) deliverFrame(frame []byte) (err error) {
 	p := c.lane.peer
 	t := p.transport
+	isNew := c.countFrame()
 	c.hasUnreportedFrame.Store(true)
 	t.bytesReceived.Add(uint64(frameHeaderBytes + len(frame)))
+	if !isNew {
+		return nil
+	}
 	if decode := t.config.Codecs[c.version].Decode; decode != nil {
 		if frame, err = decode(frame); err != nil {
 			// Not wrapped: io.ErrUnexpectedEOF from a decoder is no disconnect.
@@ -142,8 +148,13 @@ func (c *connection) startReceiving(start startSignal) error {
 	if previous != nil {
 		<-previous.readerDone
 	}
+	c.duplicateCount = c.lane.received.startConnection(start.numbering, t.boot)
+	c.expectedNumber.Store(c.lane.received.nextNumber)
 	if c.lane.index == wire.LaneData {
 		t.config.PeerRoute(p.id, start.isRelayed)
+		if t.dialer != nil && !c.isDialed && !start.isRelayed {
+			t.goroutines.Go(func() { p.recordSourceAddress(c) })
+		}
 	}
 	return nil
 }

@@ -48,10 +48,15 @@ func (t *Transport) findRoute(id wire.HostID) (address string, relay wire.HostID
 	if relay != 0 {
 		return address, relay
 	}
+	return t.selectCandidate(id, address), 0
+}
+
+// selectCandidate returns preferred if it is a candidate address of host id, or else the first candidate, or "".
+func (t *Transport) selectCandidate(id wire.HostID, preferred string) string {
 	if candidates := t.getCandidates(id); len(candidates) > 0 {
-		return candidates[max(slices.Index(candidates, address), 0)], 0
+		return candidates[max(slices.Index(candidates, preferred), 0)]
 	}
-	return "", 0
+	return ""
 }
 
 // dialRoutes dials the peer directly, and through one relay at a time once that is slow or has been refused. It returns
@@ -60,6 +65,9 @@ func (p *peer) dialRoutes(ctx context.Context, lane wire.Lane) (*connection, []e
 	t := p.transport
 	if !t.config.EnableRelays {
 		return p.dialDirectly(ctx, lane)
+	}
+	if relayed := p.dialAroundLossyLink(ctx, lane); relayed != nil {
+		return relayed, nil
 	}
 	raceCtx, cancel := context.WithCancel(ctx)
 	result := make(chan *connection, 1)
@@ -76,11 +84,18 @@ func (p *peer) dialRoutes(ctx context.Context, lane wire.Lane) (*connection, []e
 	}
 	// A refusal may come from a firewall. But mostly the peer is dead, and its redials must not keep the relays busy.
 	isCheckDue := time.Since(p.dials.refusalCheckedAt) >= t.config.Timeout
-	if relayed == nil && isCheckDue && slices.ContainsFunc(failures, isDisconnect) {
-		relayed = p.dialNextRelay(ctx, lane, maxPeerDownDelay)
-		if relayed == nil {
-			p.dials.refusalCheckedAt = time.Now()
-		}
+	switch {
+	case relayed != nil || !isCheckDue:
+		return relayed, failures
+	case slices.ContainsFunc(failures, isDisconnect):
+		relayed = p.dialNextRelay(ctx, lane, maxPeerDownDelay, false)
+	case slices.ContainsFunc(failures, mayBeStaleAddress):
+		relayed = p.dialNextRelay(ctx, lane, minProbeTimeout, false)
+	default:
+		return nil, failures
+	}
+	if relayed == nil {
+		p.dials.refusalCheckedAt = time.Now()
 	}
 	return relayed, failures
 }
@@ -97,7 +112,7 @@ func (p *peer) searchRelays(ctx context.Context, lane wire.Lane) *connection {
 		case <-time.After(delay):
 		}
 		isFirst = false
-		if relayed := p.dialNextRelay(ctx, lane, timeout); relayed != nil {
+		if relayed := p.dialNextRelay(ctx, lane, timeout, false); relayed != nil {
 			return relayed
 		}
 	}
@@ -133,7 +148,7 @@ func (p *peer) getRelayTiming(isFirst bool) (delay, timeout time.Duration) {
 }
 
 // dialNextRelay dials through the next relay to which this host has a direct connection. It returns nil on failure.
-func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.Duration) *connection {
+func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.Duration, avoidsLoss bool) *connection {
 	t, d := p.transport, &p.dials
 	t.mutex.Lock()
 	relays := p.members
@@ -143,9 +158,12 @@ func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.D
 			return nil
 		}
 		relay := relays[d.relayCursor%len(relays)]
-		if address, firstHop := t.findRoute(relay); relay != p.id && address != "" && firstHop == 0 {
+		isAllowed := relay != p.id && (!avoidsLoss || !t.isLinkLossy(relay))
+		if address, firstHop := t.findRoute(relay); isAllowed && address != "" && firstHop == 0 {
 			attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-			dialer := addressDialer{route: route{p.id, lane}, transport: t, address: address, relay: relay}
+			dialer := addressDialer{
+				route: route{p.id, lane}, transport: t, address: address, relay: relay, avoidsLoss: avoidsLoss,
+			}
 			relayed := dialer.dialOnce(attemptCtx, attemptCtx).connection
 			cancel()
 			if relayed == nil && ctx.Err() == nil { // a relay whose attempt was interrupted keeps its turn

@@ -35,14 +35,12 @@ func TestRelayCarriesFramesUntilDirectRouteIsStable(t *testing.T) {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			source, target, relay := startRelayHosts(t, network)
 			network.Cut(cut[0], cut[1])
-			if cut[0] == formatAddress(1) {
-				source.sendText(2, "lost")
-				synctest.Wait()
-			}
+			source.sendText(2, "unacknowledged")
+			synctest.Wait()
 			source.SetSuspected(2, true)
 			time.Sleep(2 * minKeepaliveWait)
 			source.sendText(2, "relayed")
-			target.expectFrames(t, "first", "first", "relayed")
+			target.expectFrames(t, "first", "first", "unacknowledged", "relayed")
 			source.SetSuspected(2, false)
 			time.Sleep(testTimeout / 10) // for the tunnels of the other lane and of the target
 			network.HealAll()
@@ -51,7 +49,7 @@ func TestRelayCarriesFramesUntilDirectRouteIsStable(t *testing.T) {
 			time.Sleep(2 * testTimeout)
 			expectEqual(t, "tunnel count", len(relay.ListTunnels()), 0)
 			source.sendText(2, "direct")
-			target.expectFrames(t, "first", "first", "relayed", "direct")
+			target.expectFrames(t, "first", "first", "unacknowledged", "relayed", "direct")
 			expectEqual(t, "PeerDown count", source.getPeerDownCount(), 0)
 		})
 	}
@@ -61,10 +59,10 @@ func TestSilenceTimeoutSelectsRelay(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		source, target, _ := startRelayHosts(t, network)
 		network.Cut(formatAddress(1), formatAddress(2))
-		source.sendText(2, "lost")
+		source.sendText(2, "unacknowledged")
 		time.Sleep(2 * testTimeout)
 		source.sendText(2, "relayed")
-		target.expectFrames(t, "first", "first", "relayed")
+		target.expectFrames(t, "first", "first", "unacknowledged", "relayed")
 	})
 }
 

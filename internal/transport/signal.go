@@ -37,6 +37,9 @@ type startSignal struct {
 	// silenceTimeout is the sender's. Either side may close a silent connection, so both must learn of a false alarm.
 	silenceTimeout time.Duration
 	isRelayed      bool
+	// Version 5 lacks the following fields. isLinkLossy says that the sender avoids the direct link.
+	isLinkLossy bool
+	numbering
 }
 
 func beginSignal(output []byte, kind byte) []byte {
@@ -57,14 +60,24 @@ func appendSignal(output []byte, kind byte, body []byte) []byte {
 func (s startSignal) encode() []byte {
 	body := wire.AppendUvarint(wire.AppendFixed64(nil, s.boot), s.generation)
 	body = wire.AppendUvarint(wire.AppendUvarint(body, uint64(s.timeout)), uint64(s.silenceTimeout))
-	return appendSignal(nil, signalStart, wire.AppendBool(body, s.isRelayed))
+	body = wire.AppendBool(body, s.isRelayed)
+	if s.seriesID != 0 {
+		body = wire.AppendFixed64(wire.AppendFixed64(wire.AppendBool(body, s.isLinkLossy), s.seriesID), s.recipientBoot)
+		body = wire.AppendUvarint(wire.AppendUvarint(body, s.firstNumber), s.firstNewNumber)
+	}
+	return appendSignal(nil, signalStart, body)
 }
 
 func decodeStartSignal(d *wire.Decoder) startSignal {
-	return startSignal{
+	s := startSignal{
 		boot: d.ReadFixed64(), generation: d.ReadUvarint(), timeout: time.Duration(d.ReadUvarint()),
 		silenceTimeout: time.Duration(d.ReadUvarint()), isRelayed: d.ReadBool(),
 	}
+	if d.Len() > 0 {
+		s.isLinkLossy, s.seriesID, s.recipientBoot = d.ReadBool(), d.ReadFixed64(), d.ReadFixed64()
+		s.firstNumber, s.firstNewNumber = d.ReadUvarint(), d.ReadUvarint()
+	}
+	return s
 }
 
 // handleSignal processes the payload of a signal. An error closes the connection.
@@ -73,6 +86,9 @@ func (c *connection) handleSignal(payload []byte) error {
 	switch kind := d.ReadUint8(); kind {
 	case signalKeepalive:
 		if value := d.ReadFixed64(); d.Err() == nil {
+			if d.Len() > 0 {
+				c.lane.sent.acknowledgedNumber.Store(d.ReadUvarint())
+			}
 			c.handleKeepalive(keepalive(value))
 			return nil
 		}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 )
 
 const maxTLSBatchBytes = 256 << 10
@@ -15,12 +17,29 @@ const maxTLSBatchBytes = 256 << 10
 // also the layer to close, because tls.Conn.Close can block.
 type socket struct {
 	net.Conn
+	tcp syscall.RawConn // nil unless Conn is a plain TCP connection
 	// writtenBytes includes a write in progress.
 	readBytes, writtenBytes atomic.Uint64
 
 	mutex     sync.Mutex // crypto/tls also writes alerts from the reading goroutine
 	isCorking bool
 	records   buffer
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: rawio.Wrap(conn)}
+	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
+		s.tcp, _ = tcpConn.SyscallConn()
+	}
+	s.useDescriptor(shortenRetransmissionTimeout)
+	return s
+}
+
+// useDescriptor calls use if s is an open TCP socket.
+func (s *socket) useDescriptor(use func(descriptor uintptr)) {
+	if s.tcp != nil {
+		_ = s.tcp.Control(use)
+	}
 }
 
 func (s *socket) Read(output []byte) (int, error) {

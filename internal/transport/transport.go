@@ -1,4 +1,5 @@
-// Package transport carries frames between the hosts of a cluster, in order and at most once.
+// Package transport carries frames between the hosts of a cluster, in order and at most once. A frame survives the
+// replacement of its connection (retransmission.go).
 //
 // Each peer and lane has one connection for both directions, which either host dials. Hosts that share a group keep
 // theirs; any other closes soon after its last frame. One loop makes all dials to a peer (dial_loop.go), and one ticker
@@ -32,6 +33,12 @@ type Stats struct {
 	BytesSent, BytesReceived uint64
 	// FramesDropped counts frames that were never written, or whose write failed.
 	FramesDropped uint64
+	// FramesRetransmitted counts the frames that were repeated on a new connection.
+	FramesRetransmitted uint64
+	// UnacknowledgedBytes is the current size of the frames that are kept for that.
+	UnacknowledgedBytes int
+	// LossyLinks is the current number of peers whose direct link has stalled repeatedly.
+	LossyLinks int
 	// ConnectedPeers counts the peers to which this host has at least one connection on which it can send.
 	ConnectedPeers int
 }
@@ -51,8 +58,8 @@ type Transport struct {
 	closeOnce  sync.Once
 	goroutines sync.WaitGroup
 
-	bytesSent, bytesReceived, framesDropped atomic.Uint64
-	lastSequence                            atomic.Uint64 // see connection.sequence
+	bytesSent, bytesReceived, framesDropped, framesRetransmitted atomic.Uint64
+	lastSequence                                                 atomic.Uint64 // see connection.sequence
 	// openRoundCount counts the rounds that any fragmentWindow has spent above its minimum.
 	openRoundCount atomic.Uint64
 
@@ -159,10 +166,17 @@ func (t *Transport) Redial(peer wire.HostID) {
 func (t *Transport) Stats() Stats {
 	stats := Stats{
 		BytesSent: t.bytesSent.Load(), BytesReceived: t.bytesReceived.Load(), FramesDropped: t.framesDropped.Load(),
+		FramesRetransmitted: t.framesRetransmitted.Load(),
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, p := range t.peers {
+		for index := range p.lanes {
+			stats.UnacknowledgedBytes += p.lanes[index].sent.releaseMemory()
+		}
+		if p.isLinkLossy() {
+			stats.LossyLinks++
+		}
 		for range p.listSenders {
 			stats.ConnectedPeers++
 			break

@@ -27,6 +27,7 @@ func TestFramesArriveInOrderAndAreCopied(t *testing.T) {
 			clear(frame)
 		}
 		target.expectFrames(t, expected...)
+		time.Sleep(testTimeout / 2) // for the acknowledgement
 		expectEqual(t, "source stats", source.Stats(), Stats{BytesSent: totalBytes, ConnectedPeers: 1})
 		expectEqual(t, "target stats", target.Stats(), Stats{BytesReceived: totalBytes, ConnectedPeers: 1})
 	})

@@ -15,6 +15,8 @@ import (
 const (
 	// laneTunnel in a hello requests a tunnel to the host whose id follows the handshake info.
 	laneTunnel wire.Lane = 255
+	// laneLosslessTunnel is the encoding of laneTunnel with hello.avoidsLoss.
+	laneLosslessTunnel wire.Lane = 254
 )
 
 const maxTunnelCount = 256
@@ -60,10 +62,15 @@ func (c tunnelConn) Close() error {
 // openConnection returns the connection on which d runs its handshake: a direct one, or a tunnel through d.relay.
 func (d *addressDialer) openConnection(ctx context.Context) (net.Conn, error) {
 	if d.relay == 0 {
-		return d.transport.config.Dial(ctx, d.peer, d.address)
+		address := d.address
+		if d.lane == laneTunnel || d.path != nil {
+			address = d.transport.getTunnelAddress(d.peer, address)
+		}
+		return d.transport.config.Dial(ctx, d.peer, address)
 	}
 	outer := addressDialer{
 		route: route{d.relay, laneTunnel}, transport: d.transport, address: d.address, target: d.peer, path: d.path,
+		avoidsLoss: d.avoidsLoss,
 	}
 	result := outer.dialOnce(ctx, ctx)
 	if result.err != nil {
@@ -99,6 +106,9 @@ func (t *Transport) serveTunnel(
 ) error {
 	if !t.config.EnableRelays {
 		return errors.New("the acceptor does not relay")
+	}
+	if request.avoidsLoss && t.isLinkLossy(request.target) {
+		return fmt.Errorf("%w without loss to host %d", errNoRoute, request.target)
 	}
 	defer t.tunnelRequestCount.Add(-1)
 	if t.tunnelRequestCount.Add(1) > maxTunnelCount {

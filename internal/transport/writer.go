@@ -17,6 +17,7 @@ type writer struct {
 	// fragments holds the part of batch that the current write takes, if batch has large frames.
 	fragments buffer
 	window    fragmentWindow
+	numbering numbering
 
 	isSender, hasWrittenStart, hasWrittenEnd, hasAcknowledged bool
 }
@@ -54,18 +55,38 @@ func (c *connection) handleWriteError(err error) {
 	}
 }
 
-// takeBatch takes the queue of the lane, once the previous batch has been written.
-func (w *writer) takeBatch() {
-	w.isLastBatch = w.isEnding.Load() // read before the queue, so that a flush includes its last frame
-	w.isSender = w.lane.takeQueue(w.connection, &w.batch)
-	encode := w.lane.peer.transport.config.Codecs[w.version].Encode
+// takeFrames fills batch with the lane's queue. The first batch of a sender is that of the unacknowledged frames, if any.
+func (w *writer) takeFrames() {
+	l := w.lane
+	t := l.peer.transport
+	l.sent.mutex.Lock() // so that a successor of this connection finds every frame that it has taken
+	defer l.sent.mutex.Unlock()
+	if !w.hasWrittenStart {
+		if w.isSender = l.isSender(w.connection); !w.isSender {
+			return
+		}
+		if w.numbering = l.sent.startConnection(w.version, &w.batch); w.batch.frameCount > 0 {
+			t.framesRetransmitted.Add(w.batch.frameCount)
+			w.isLastBatch = false
+			return
+		}
+	}
+	w.isSender = l.takeQueue(w.connection, &w.batch)
+	encode := t.config.Codecs[w.version].Encode
 	if w.version < ProtocolVersion && w.batch.requiresProtocol6 { // the peer was rolled back
 		encode = wire.DowngradeFrame
 	}
 	if encode != nil && w.batch.frameCount > 0 {
 		w.batch.joinLargeFrames()
-		w.lane.peer.encodeBatch(&w.batch, encode)
+		l.peer.encodeBatch(&w.batch, encode)
 	}
+	l.sent.addBatch(&w.batch, t.config.MaxQueueBytes)
+}
+
+// takeBatch takes the next frames of the lane, once the previous batch has been written.
+func (w *writer) takeBatch() {
+	w.isLastBatch = w.isEnding.Load() // read before the queue, so that a flush includes its last frame
+	w.takeFrames()
 	if hasLargeFrames := len(w.batch.largeFrames) > 0; w.isSendingFragments.Swap(hasLargeFrames) && !hasLargeFrames {
 		w.window = fragmentWindow{}
 	}
@@ -89,7 +110,9 @@ func (w *writer) writeBatch() (hasWritten bool, err error) {
 	output.data = w.appendSignals(output.data, needsConfirmation, isEnding)
 	data := output.data
 	if isStarting {
-		data = append(w.start.encode(), data...)
+		start := w.start
+		start.numbering = w.numbering
+		data = append(start.encode(), data...)
 	}
 	w.hasWrittenStart, w.hasWrittenEnd = w.hasWrittenStart || isStarting, w.hasWrittenEnd || isEnding
 	err = w.writeData(data, needsConfirmation, hasFragments)
@@ -134,9 +157,11 @@ func (w *writer) appendSignals(output []byte, needsConfirmation, isEnding bool) 
 			value |= keepaliveAfterFrames
 			w.hasKeepaliveSinceTick.Store(true)
 		}
-		var body [8]byte
-		binary.LittleEndian.PutUint64(body[:], uint64(value))
-		output = appendSignal(output, signalKeepalive, body[:])
+		body := binary.LittleEndian.AppendUint64(make([]byte, 0, 8+binary.MaxVarintLen64), uint64(value))
+		if number := w.expectedNumber.Load(); number != 0 && w.version >= firstRetransmittingVersion {
+			body = binary.AppendUvarint(body, number)
+		}
+		output = appendSignal(output, signalKeepalive, body)
 	}
 	if isEnding {
 		output = appendSignal(output, signalEnd, nil)

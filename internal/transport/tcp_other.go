@@ -1,0 +1,7 @@
+//go:build !linux
+
+package transport
+
+func shortenRetransmissionTimeout(uintptr) {}
+
+func readSegmentCounts(uintptr) segmentCounts { return segmentCounts{} }
