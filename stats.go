@@ -125,6 +125,11 @@ type Stats struct {
 
 	ConnectedPeers                          int
 	BytesSent, BytesReceived, FramesDropped uint64
+	// FramesRetransmitted counts the frames repeated on a new connection. UnacknowledgedBytes are kept for that now.
+	FramesRetransmitted uint64
+	UnacknowledgedBytes int
+	// LossyLinks is the number of peers whose direct link loses packets or flaps.
+	LossyLinks int
 
 	Certificate CertificateStatus
 }
@@ -146,7 +151,8 @@ func (h *Host) Stats() Stats {
 		IdentityResets: s.IdentityResets.Load(), Suspicions: s.Suspicions.Load(),
 		StuckJobs: int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
-		BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
+		FramesRetransmitted: network.FramesRetransmitted, UnacknowledgedBytes: network.UnacknowledgedBytes,
+		LossyLinks: network.LossyLinks, BytesSent: network.BytesSent, BytesReceived: network.BytesReceived,
 		DiskCapacityBytes: s.DiskCapacityBytes.Load(), DiskAvailableBytes: s.DiskAvailableBytes.Load(),
 		DiskFull:    s.IsDiskFull.Load(),
 		Certificate: h.getCertificateStatus(),

@@ -82,6 +82,9 @@ func listHostValues(s *hostSample) []value {
 		newCounter("peer_suspicions_total", s.Suspicions, "Times that a peer has stopped answering this host."),
 		newCounter("network_sent_bytes_total", s.BytesSent, "Bytes sent to peers, without TLS overhead."),
 		newCounter("network_received_bytes_total", s.BytesReceived, "Bytes received from peers, without TLS overhead."),
+		newCounter("network_retransmitted_frames_total", s.FramesRetransmitted, "Frames repeated on a new connection."),
+		newGauge("network_unacknowledged_bytes", s.UnacknowledgedBytes, "Size of the frames kept for retransmission."),
+		newGauge("network_lossy_links", s.LossyLinks, "Peers whose direct link loses packets or flaps."),
 		newCounter("network_dropped_frames_total", s.FramesDropped, "Frames that could not be sent to a peer."),
 	}
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
