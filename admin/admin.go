@@ -15,6 +15,7 @@ import (
 	"net/http"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // Options configures NewHandler. The zero value is safe.
@@ -40,7 +41,7 @@ type handler struct {
 // NewHandler returns the handler of host. It serves the page at "/" and the API under "/api/". All its links are
 // relative, so it works under any prefix that [http.StripPrefix] removes.
 func NewHandler(host *termraft.Host, options Options) http.Handler {
-	h := &handler{host: host, logger: cmp.Or(options.Logger, slog.Default())}
+	h := &handler{host: host, logger: guard.WrapLogger(cmp.Or(options.Logger, slog.Default()))}
 	mux := http.NewServeMux()
 	for pattern, serve := range map[string]handlerFunc{
 		"GET /{$}":              h.servePage,

@@ -16,6 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
@@ -101,7 +102,7 @@ func NewServer(host *termraft.Host, options ServerOptions) *Server {
 	if options.EncodeResult == nil {
 		options.EncodeResult = encodeResult
 	}
-	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Logger = guard.WrapLogger(cmp.Or(options.Logger, slog.Default()))
 	server := &Server{
 		host: host, clusterID: info.ClusterID, electionTimeout: info.ElectionTimeout, options: options,
 		controlSlots: semaphore.NewWeighted(maxControlRequests),

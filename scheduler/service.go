@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/remote"
 )
 
@@ -54,7 +55,7 @@ type Shard struct {
 // NewService returns a Service that has no groups yet.
 func NewService(host *termraft.Host, options Options) (*Service, error) {
 	options.LeaseDuration = cmp.Or(options.LeaseDuration, DefaultLeaseDuration)
-	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.Logger = guard.WrapLogger(cmp.Or(options.Logger, slog.Default()))
 	if options.LeaseDuration < MinLeaseDuration {
 		return nil, fmt.Errorf("scheduler: LeaseDuration is %v, expected at least %v",
 			options.LeaseDuration, MinLeaseDuration)

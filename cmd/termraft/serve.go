@@ -20,6 +20,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -58,6 +59,7 @@ func runServe(command *cobra.Command, flags *serveFlags) (err error) {
 		}()
 	}
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: flags.logLevel}))
+	logger = guard.WrapLogger(logger)
 	served := &servedHost{flags: flags, logger: logger.With("host", flags.hostID)}
 	served.host, err = termraft.Open(termraft.Config{
 		ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID), DataDir: flags.dataDirectory,

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -145,6 +146,9 @@ Each flag can also be set in the environment: --data-dir is TERMRAFT_SERVE_DATA_
 
 // parsePeers returns the address book of --peers.
 func (f *serveFlags) parsePeers() (map[termraft.HostID]string, error) {
+	if len(f.peers) == 0 {
+		return nil, errors.New("--peers is empty, expected at least one ID=HOST:PORT")
+	}
 	peers := map[termraft.HostID]string{}
 	for _, entry := range f.peers {
 		idText, address, _ := strings.Cut(entry, "=")

@@ -3,19 +3,71 @@ package guard
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// writeTimeout bounds the wait for a handler, which blocks when, for example, nothing reads the standard error.
+	writeTimeout = 50 * time.Millisecond
+	// maxPendingWrites bounds the records, each with a goroutine, that wait in a handler. Further ones are dropped.
+	maxPendingWrites = 256
 )
 
 // WrapLogger returns a logger that adds the stack to the error of a panic, and drops a record if the handler of
-// logger panics or exits.
-func WrapLogger(logger *slog.Logger) *slog.Logger { return slog.New(handler{logger.Handler()}) }
+// logger panics or exits. Once that handler has blocked for writeTimeout, no call waits until it has caught up.
+func WrapLogger(logger *slog.Logger) *slog.Logger {
+	if _, isWrapped := logger.Handler().(handler); isWrapped {
+		return logger
+	}
+	return slog.New(handler{logger.Handler(), new(pendingWrites)})
+}
 
-type handler struct{ inner slog.Handler }
+type handler struct {
+	inner   slog.Handler
+	pending *pendingWrites
+}
+
+type pendingWrites struct {
+	count     atomic.Int64
+	isBlocked atomic.Bool
+}
+
+func (p *pendingWrites) finishWrite() {
+	if p.count.Add(-1) == 0 {
+		p.isBlocked.Store(false)
+	}
+}
 
 // Enabled implements slog.Handler. It leaves the decision to Handle, which is guarded.
 func (handler) Enabled(context.Context, slog.Level) bool { return true }
 
 // Handle implements slog.Handler.
 func (h handler) Handle(ctx context.Context, record slog.Record) error {
+	if h.pending.count.Add(1) > maxPendingWrites {
+		h.pending.finishWrite()
+		return nil
+	}
+	isBlocked, done := h.pending.isBlocked.Load(), make(chan error, 1)
+	record = record.Clone()
+	go func() {
+		err := h.writeRecord(ctx, record)
+		h.pending.finishWrite()
+		done <- err
+	}()
+	if isBlocked {
+		return nil
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(writeTimeout):
+		h.pending.isBlocked.Store(true)
+		return nil
+	}
+}
+
+func (h handler) writeRecord(ctx context.Context, record slog.Record) error {
 	return Call(func() error {
 		if !h.inner.Enabled(ctx, record.Level) {
 			return nil
@@ -33,8 +85,10 @@ func (h handler) Handle(ctx context.Context, record slog.Record) error {
 
 // WithAttrs implements slog.Handler.
 func (h handler) WithAttrs(attributes []slog.Attr) slog.Handler {
-	return handler{h.inner.WithAttrs(attributes)}
+	return handler{h.inner.WithAttrs(attributes), h.pending}
 }
 
 // WithGroup implements slog.Handler.
-func (h handler) WithGroup(name string) slog.Handler { return handler{h.inner.WithGroup(name)} }
+func (h handler) WithGroup(name string) slog.Handler {
+	return handler{h.inner.WithGroup(name), h.pending}
+}
