@@ -10,6 +10,7 @@ The figures are single runs on a shared machine: five one-core hosts in network 
 | 1% on all links | Before | 208 | 0.74% |
 | 1% on all links | Retransmission, and `TCP_RTO_MIN_US` of 20 ms | 18 | 0 |
 | 20% on one link, one way | The same, with a relay after two stalls | 110 in the first 3 s, then 20 (p99.9 176) | 0 |
+| 20% on one link, one way | Also the loss rate from `TCP_INFO` | 34 in the first 3 s, then 12 (p99.9 23) | 0 |
 
 The two changes of the second row were not measured separately. Kernels before 6.15 lack the socket option, so they will be slower.
 
