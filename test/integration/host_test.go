@@ -260,7 +260,7 @@ func TestCloseIsBoundedWhenSomethingIsStuck(t *testing.T) {
 				}
 				future, startedAt := replica.ProposeAsync(nil), time.Now()
 				synctest.Wait()
-				expectTrue(t, c.GetHost(1).Close() != nil, "Close reports no error")
+				expectEqual(t, "Close reports an error", c.GetHost(1).Close() != nil, stuck != "logger") // it does not wait for that
 				c.expectWithin("Close", startedAt, 6*electionTimeout)
 				<-future.Done()
 				open()
