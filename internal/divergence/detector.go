@@ -65,6 +65,8 @@ type Detector struct {
 	// confirmedIndex is that of the last check that has confirmed the state, and unhashedIndex of the last without a hash.
 	confirmedIndex, unhashedIndex uint64
 	isUnconfirmedCopy             bool
+	// copyIndex is the index of the last check at which a replica has reported the hash of an unconfirmed copy.
+	copyIndex uint64
 
 	// objectors lists the voters with another hash in a disputed check. Their silence in later checks withdraws nothing.
 	objectors     []wire.HostID
@@ -105,6 +107,9 @@ func (d *Detector) RecordHash(host wire.HostID, hash wire.StateHash, now time.Du
 			d.isUnconfirmed, d.unhashedIndex = false, hash.Index
 		}
 	}
+	if hash.IsUnconfirmedCopy {
+		d.copyIndex = max(d.copyIndex, hash.Index)
+	}
 	if hash.Index > d.settledIndex {
 		d.addReport(host, hash)
 	}
@@ -129,6 +134,11 @@ func (d *Detector) IsChecked(checkIndex uint64) bool {
 
 // IsUnconfirmedCopy reports whether the state derives from another replica's, and no check has confirmed either.
 func (d *Detector) IsUnconfirmedCopy() bool { return d.isUnconfirmedCopy }
+
+// HasUnconfirmedCopy reports whether any replica of the group is known to be an unconfirmed copy, or may be fetching one.
+func (d *Detector) HasUnconfirmedCopy() bool {
+	return d.isUnconfirmedCopy && d.unhashedIndex == 0 || !d.IsChecked(max(d.copyIndex, d.release.releasedIndex))
+}
 
 // AwaitCheck makes a check due until this replica has hashed its state at or after checkIndex, which may be zero.
 func (d *Detector) AwaitCheck(checkIndex uint64) {

@@ -97,7 +97,7 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	}
 	switch {
 	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce || l.isCompactionWithheld(r):
-	case r.applier.hasDatabase && !l.retainLogForMembers(r),
+	case r.applier.hasDatabase && !l.isLogKeptForCheck(r) && !l.retainLogForMembers(r),
 		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
 		l.releaseLog(r)
 	}

@@ -77,10 +77,20 @@ func (l *Loop) isChecked(r *replica, checkIndex uint64) bool {
 }
 
 // mustFreeLog reports whether r may keep no more log for lack of a confirmation. It has logBytes after an unconfirmed
-// snapshot of snapshotBytes. In a dispute, the log is the evidence, so it stays for as long as the volume has space.
+// snapshot of snapshotBytes. In a dispute, or beside an unconfirmed copy, only the log lets another voter check the state,
+// so it stays for as long as the volume has space.
 func (l *Loop) mustFreeLog(r *replica, logBytes, snapshotBytes uint64) bool {
-	isEvidence := r.machine.detector.IsDisputed() && l.environment.Space.IsLimited && r.id != wire.CatalogGroup
+	detector := r.machine.detector
+	isEvidence := (detector.IsDisputed() || detector.HasUnconfirmedCopy()) && l.environment.Space.IsLimited && r.id != wire.CatalogGroup
 	return l.lacksSpaceToWait() || logBytes > l.getOverdueLogBytes(snapshotBytes) && !isEvidence
+}
+
+// isLogKeptForCheck reports whether a database keeps its log, because an absent voter may have the only state that is
+// independent of an unconfirmed copy's source.
+func (l *Loop) isLogKeptForCheck(r *replica) bool {
+	s := &r.snapshots
+	return r.group.HasHash && r.machine.detector.HasUnconfirmedCopy() && s.compactIndex > r.machine.database.replicatedIndex &&
+		!l.mustFreeLog(r, r.raft.GetAppendedBytes()-s.compactAppendedBytes, s.stateBytes)
 }
 
 func (l *Loop) lacksSpaceToWait() bool {

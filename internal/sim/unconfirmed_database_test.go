@@ -18,15 +18,49 @@ func expectDatabaseScriptFailure(t *testing.T, expectedText string, body func(s 
 	})
 }
 
-func TestWrongDatabaseDoesNotReplaceTheLastCorrectOne(t *testing.T) {
-	expectDatabaseScriptFailure(t, "the correct state on host 2", func(s *script) {
-		s.copyWrongState()
-		lastIndex := s.getLastIndex(1)
-		for s.getRaft(1).GetBase().Index <= lastIndex {
+func getCopySettings(hasDatabases bool) settings {
+	settings := getConfirmationSettings()
+	settings.hasDatabases, settings.volumeBytes, settings.limits.RetainedLogBytes = hasDatabases, 4<<20, 200
+	return settings
+}
+
+// The log grows far beyond every limit but the volume's size.
+func TestWrongStateDoesNotReplaceTheLastCorrectOne(t *testing.T) {
+	for name, hasDatabases := range map[string]bool{"memory": false, "database": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, getCopySettings(hasDatabases), 2, func(s *script) {
+				s.copyWrongState()
+				s.growLog(30)
+				if s.seed == 2 {
+					s.restartAfterPowerLoss(1)
+					s.requireCommits(s.hasIntactMajority)
+				}
+				s.growLog(30)
+				lastIndex := s.getLastIndex(1)
+				s.getHost(2).start()
+				s.requireAlways(15*electionTimeout, "the correct state on host 2", func() bool { return s.getReplica(2).state.deviation == 0 })
+				s.require(s.getApplied(2) >= lastIndex, "host 2 has not applied index %d", lastIndex)
+				call := s.getReplica(1).startRebuild(20 * electionTimeout)
+				s.rebuildReplica(3)
+				s.waitUntil(15*electionTimeout, "the rebuild of host 1", call.IsDone)
+			})
+		})
+	}
+}
+
+func TestLogBesideAnUnconfirmedCopyIsFreedWhenSpaceIsScarce(t *testing.T) {
+	settings := getCopySettings(true)
+	settings.maxPayloadBytes = 4 << 10
+	runScript(t, settings, 1, func(s *script) {
+		s.crashHosts(2)
+		s.commitEntries(1, 3)
+		s.rebuildReplica(3)
+		lastIndex, startedAt := s.getLastIndex(1), s.now
+		for s.getRaft(1).GetBase().Index <= lastIndex { // a full disk would fail the proposal
 			s.growLog(1)
 		}
+		s.require(s.now-startedAt > 20*electionTimeout, "the log was compacted after %v", s.now-startedAt)
 		s.getHost(2).start()
-		s.requireAlways(15*electionTimeout, "the correct state on host 2", func() bool { return s.getReplica(2).state.deviation == 0 })
 	})
 }
 
