@@ -27,8 +27,7 @@ applied an entry of its leader answers with that position. The survivor deletes 
 the loss. Until then the replica applies nothing, so the same state machine can take the new log. The agent deletes the catalog's retained log,
 because a recovered catalog leads before it is confirmed.
 
-**Cost.** The retention is a tagged field, so it needs a finalized upgrade. From the deletion until the survivor has caught up, the serving leader may
-have the only copy.
+**Cost.** The retention is a tagged field, so it needs a finalized upgrade.
 
 ## What the simulator found
 
@@ -42,10 +41,18 @@ The first 10,000 runs of `TestRecoverySeeds` showed five defects. A seed replays
 | 485, 524 | Only the leader answered, so a former member that knew only followers kept its log for ever |
 | 2414 | A repeated recovery took a source that had campaigned for one that had served, and deleted the retained log. Only a running host now decides that |
 
-## What is open
+## A survivor deleted its log before it had the recovered one
 
-A survivor deletes its log before it has received the recovered one. On real processes, wiping the source 150 ms after its first answer left
-two of six groups without a copy; at 0, 20 and 500 ms nothing was lost. A fix must replace the log in one write, and was not tried.
-`TestSurvivorKeepsACopyUntilItHasCaughtUp` is expected to fail.
+On real processes, wiping the source 150 ms after its first answer left two of six groups without a copy.
+
+| Option | Result |
+|---|---|
+| Delete only once the group has a second voter | Enough for a former member. Survivors that are the only learners would wait for each other |
+| Export the log to a file first | Rejected on paper: a second copy of the state, and a restore by hand |
+| Relabel the log with the new lineage | Rejected on paper: every stored membership would have to be rewritten by a running host |
+| **Delete the log only in memory, and accept nothing but a snapshot** | Chosen. One write holds the deletion, the new hard state and the snapshot |
+
+Until that write the replica's new id exists only in memory. That is safe, because a crash loses the id together with everything that it
+has promised. The catalog's retained log is still deleted first, since a catalog can be rebuilt from the groups.
 
 **Tests.** `recover_refusal_test.go` and `recover_retention_test.go` in `test/integration`.

@@ -45,6 +45,8 @@ type storedState struct {
 	isPostponed, isLogPostponed bool
 	// deletions wait for the next batch, and writingDeletions for the batch in flight.
 	deletions, writingDeletions []deletion
+	// heldDeletions wait for the snapshot that replaces a retained log.
+	heldDeletions []deletion
 }
 
 type storedSnapshot struct {
@@ -140,6 +142,7 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 	var write raft.Write
 	if scope.hasLog {
 		write = r.raft.TakeWriteUpTo(cmp.Or(scope.lastIndex, r.raft.GetLastIndex()))
+		s.protectRetainedLog(&write)
 		s.writingDeletions = s.deletions
 		s.deletions = nil
 	}

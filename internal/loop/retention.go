@@ -20,7 +20,7 @@ func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {
 	case wire.KindMemberQueryResponse:
 		wire.Dispatch(&l.decoder, wire.DecodeMemberQueryResponse, func(m wire.MemberQueryResponse) {
 			if r.raft.IsReplacedBy(envelope.Lineage, &m) {
-				l.deleteReplacedLog(r)
+				l.deleteReplacedLog(r, &m)
 			} else if m.IsServing {
 				l.reportForeignGroup(r, from)
 			}
@@ -30,14 +30,34 @@ func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {
 }
 
 // deleteReplacedLog lets r join the recovered lineage. A retained replica has applied nothing, so its run continues.
-func (l *Loop) deleteReplacedLog(r *replica) {
+func (l *Loop) deleteReplacedLog(r *replica, m *wire.MemberQueryResponse) {
 	switch {
 	case !r.raft.IsRetained():
 		DiscardGroup{ID: r.id, Lineage: r.raft.GetMembership().Lineage}.handle(l)
+		return
+	case m.IsSoleCopy && !m.IsMember:
+		return
 	case r.group == nil:
 		l.deleteLog(r, &request.Request{})
 	default:
 		l.restartEmpty(r)
+	}
+	if s := &r.stored; m.IsSoleCopy {
+		s.heldDeletions, s.deletions = s.deletions, nil
+		r.raft.RequireSnapshot(m.RecoveredAfter.Index + 1)
+	}
+}
+
+// protectRetainedLog keeps the retained log and its hard state on the disk until write replaces them with data. Until
+// then the empty replica's own hard state is not stored: a crash loses its id with it, as the loss of a disk would.
+func (s *storedState) protectRetainedLog(write *raft.Write) {
+	switch {
+	case s.heldDeletions == nil:
+	case s.pending != nil || len(write.Entries) > 0 || s.deletions != nil:
+		s.deletions, s.heldDeletions = append(s.heldDeletions, s.deletions...), nil
+		write.HasState = true
+	default:
+		*write = raft.Write{}
 	}
 }
 

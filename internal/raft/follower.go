@@ -96,7 +96,7 @@ func (r *Replica) handleAppend(m *wire.Append) bool {
 	r.leaveFastPath()
 	f := &r.following
 	f.epoch = max(f.epoch, m.Epoch)
-	if !r.assertTermStarts(m.Starts) {
+	if !r.assertTermStarts(m.Starts) || r.getRequiredSnapshotIndex() != 0 {
 		return true
 	}
 	if !r.log.contains(m.Previous) {
@@ -237,7 +237,7 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 func (r *Replica) sendHeartbeatResponse(lane wire.Lane, round uint64) {
 	r.following.hasRequestedRepair = r.repairIndex != 0
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: round, RepairIndex: r.repairIndex, LeadershipIneligible: r.isReportedIneligible(),
+		Round: round, RepairIndex: max(r.repairIndex, r.getRequiredSnapshotIndex()), LeadershipIneligible: r.isReportedIneligible(),
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 		CanStoreWhileIneligible: r.environment.Priority == wire.PriorityIneligible && !r.environment.DiskFaulty,
@@ -254,7 +254,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 		return false
 	}
 	r.leaveFastPath()
-	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) {
+	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) || position.Index < r.getRequiredSnapshotIndex() {
 		return true
 	}
 	isCovered := position.Index <= r.commit || r.log.contains(position)

@@ -62,6 +62,8 @@ type Replica struct {
 	isSnapshotTooLarge bool
 	// repairIndex, if not zero, says that stored data up to this index is unreadable.
 	repairIndex uint64
+	// requiredSnapshotIndex is the argument of RequireSnapshot.
+	requiredSnapshotIndex uint64
 	// abstainUntil keeps the replica from campaigning, because it could not replicate its log.
 	abstainUntil time.Duration
 	// offerSource is the host that has offered offer.

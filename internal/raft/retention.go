@@ -34,6 +34,19 @@ func (r *Replica) AnswerForeignQuery(from *Link, envelope *wire.Envelope) {
 	response := wire.MemberQueryResponse{HoldsGroup: true}
 	if r.hasAppliedCurrentTerm() && r.environment.SpeaksProtocol6(from) {
 		response.IsServing, response.RecoveredAfter = true, r.membership.RecoveredAfter
+		response.IsMember = r.membership.HasHost(from.Host)
+		response.IsSoleCopy = len(r.membership.Voters) == 1 && (response.IsMember || len(r.membership.Learners) > 0)
 	}
 	SendTo(r, from, envelope.From, wire.LaneControl, response)
+}
+
+// RequireSnapshot makes an empty replica accept no entries, and no snapshot before index.
+func (r *Replica) RequireSnapshot(index uint64) { r.requiredSnapshotIndex = index }
+
+// getRequiredSnapshotIndex returns the index of RequireSnapshot while the log is empty, and otherwise zero.
+func (r *Replica) getRequiredSnapshotIndex() uint64 {
+	if r.log.last > 0 {
+		return 0
+	}
+	return r.requiredSnapshotIndex
 }

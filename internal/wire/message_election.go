@@ -130,6 +130,9 @@ type MemberQueryResponse struct {
 	// an entry of its leader.
 	IsServing      bool
 	RecoveredAfter Position
+	// IsSoleCopy accompanies IsServing while the group has one voter and other members. IsMember says that the recipient
+	// is one of those.
+	IsSoleCopy, IsMember bool
 }
 
 // Kind implements Body.

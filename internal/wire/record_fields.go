@@ -71,4 +71,6 @@ func (m *MemberQueryResponse) visitFields(c *FieldCodec) {
 	c.VisitBool(Ignorable(1), &m.IsServing)
 	VisitUvarint(c, Ignorable(2), &m.RecoveredAfter.Index)
 	VisitUvarint(c, Ignorable(3), &m.RecoveredAfter.Term)
+	c.VisitBool(Ignorable(4), &m.IsSoleCopy)
+	c.VisitBool(Ignorable(5), &m.IsMember)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
@@ -82,25 +81,33 @@ func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
 	})
 }
 
-// A survivor deletes its log once the source serves, and only then receives the recovered one. The interval can be shorter
-// than that of the polling, so the test makes several recoveries. See journal/bug-recovery-deletes-surviving-entries.md.
+// The source loses its disk at several delays after the survivor has given up its own lineage.
 func TestSurvivorKeepsACopyUntilItHasCaughtUp(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 1 has no entry of group 1", func(t *testing.T) {
-		for range 10 {
-			t.Run("recovery", func(t *testing.T) {
-				runWithRetainedLog(t, func(c *directoryCluster) {
-					c.startHosts(1, 2)
-					for deadline := time.Now().Add(2 * recoveryBound); time.Now().Before(deadline); {
-						time.Sleep(time.Millisecond)
-						if len(c.getGroup(1, 1).Status().Members) == 0 {
-							c.Fatal("host 1 has no entry of group 1")
-						}
+	const pollInterval = 100 * time.Microsecond
+	for delay := time.Duration(0); delay < 2*electionTimeout; delay = 2*delay + pollInterval {
+		t.Run(delay.String(), func(t *testing.T) {
+			runWithRetainedLog(t, func(c *directoryCluster) {
+				c.startHosts(1)
+				time.Sleep(electionTimeout)
+				retained := c.getGroup(1, 1).Status()
+				c.startHosts(2)
+				for deadline := time.Now().Add(2 * recoveryBound); ; time.Sleep(pollInterval) {
+					if status := c.getGroup(1, 1).Status(); len(status.Members) == 0 || status.Term > retained.Term {
+						break
 					}
-					c.expectCommands(1, 1, "first")
-				})
+					expectTrue(c.T, time.Now().Before(deadline), "host 1 does not join the recovered group")
+				}
+				time.Sleep(delay)
+				c.wipeHosts(2)
+				time.Sleep(electionTimeout)
+				c.stopHosts(1)
+				c.expectRecovery(1, nil, listHosts(2, 5), 1, 0)
+				c.startHosts(c.hostIDs...)
+				c.waitForVoters(c.hostIDs...)
+				c.expectCommandsEverywhere("first")
 			})
-		}
-	})
+		})
+	}
 }
 
 func TestStaleBackupSavesARetainedLog(t *testing.T) {
