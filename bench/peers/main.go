@@ -163,13 +163,27 @@ func parseArguments(commandLine []string, defaults driver.Workload, output io.Wr
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "measured time per trial")
 	flags.DurationVar(&config.WarmUp, "warm-up", config.WarmUp, "unmeasured load before each trial")
 	flags.DurationVar(&config.MinimumSleep, "generator-sleep", config.MinimumSleep, "shortest sleep of the generator")
+	flags.StringVar(&config.VolumeName, "volume", "", "`name` of each host's emulated volume, cloud or nvme; use -data on a tmpfs")
 
 	options := &parsed.options
 	flags.IntVar(&options.RoundCount, "rounds", 3, "number of times that each system runs, alternately")
-	flags.IntVar(&options.FirstCore, "first-core", 0, "first of the ten cores to which the hosts are pinned")
+	flags.IntVar(&options.FirstCore, "first-core", 0, "first of the cores to which the hosts are pinned")
+	if parsed.machine == nil {
+		flags.Func("cores", "core `count` of every host (default 2), or five comma-separated counts", func(text string) error {
+			options.CoreCounts = nil
+			for field := range strings.SplitSeq(text, ",") {
+				count, err := strconv.Atoi(field)
+				if err != nil {
+					return err
+				}
+				options.CoreCounts = append(options.CoreCounts, count)
+			}
+			return nil
+		})
+	}
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the first round's arrivals")
 	flags.DurationVar(&options.StartTimeout, "start-timeout", 2*time.Minute, "limit for electing and assigning leaders")
-	flags.StringVar(&options.DataDirectory, "data", os.TempDir(), "`directory` on the disk to measure; not a tmpfs")
+	flags.StringVar(&options.DataDirectory, "data", os.TempDir(), "`directory` on the disk to measure; a tmpfs only with -volume")
 	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for the hosts' profiles and logs")
 	defineList(&options.Profiles, "profile", fmt.Sprintf("comma-separated `names` from %v", host.ProfileNames))
 	flags.StringVar(&options.HostEnvironment, "host-env", "", "space-separated `NAME=VALUE` pairs for the hosts")

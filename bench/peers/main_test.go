@@ -19,11 +19,12 @@ func TestMain(m *testing.M) {
 }
 
 // runTinyLoad runs one short round of one system, and returns the first column of its table by row name.
-func runTinyLoad(t *testing.T, system, workload string) map[string]float64 {
+func runTinyLoad(t *testing.T, system, workload string, flags ...string) map[string]float64 {
 	t.Helper()
 	directory := t.TempDir()
 	commandLine := append(strings.Fields("-groups 5 -rate 200 -duration 600ms -warm-up 100ms -rounds 1"),
 		"-systems", system, "-workload", workload, "-data", directory)
+	commandLine = append(commandLine, flags...)
 	var tables strings.Builder
 	if err := runCommand(t.Context(), commandLine, &tables, t.Output()); err != nil {
 		t.Fatal(err)
@@ -60,6 +61,24 @@ func TestEachSystemCommitsAllRequests(t *testing.T) {
 	}
 }
 
+func TestEachSystemWaitsForTheEmulatedVolume(t *testing.T) {
+	for _, system := range []string{"termraft", "etcd", "dragonboat", "hashicorp", "floor"} {
+		t.Run(system, func(t *testing.T) {
+			t.Parallel()
+			values := runTinyLoad(t, system, "calm", "-volume", "cloud")
+			// A sync of that volume takes at least 1 ms.
+			for _, row := range []string{"p50, ms", "Device bytes per payload byte, mean host"} {
+				if values[row] < 1 {
+					t.Errorf("%s is %v, expected at least 1", row, values[row])
+				}
+			}
+			if loopTime := values["Loop time per commit, all hosts, ns"]; (loopTime > 0) != (system == "termraft") {
+				t.Errorf("loop time is %v ns, expected a positive value for termraft only", loopTime)
+			}
+		})
+	}
+}
+
 func TestKillShowsAsCommitGap(t *testing.T) {
 	t.Parallel()
 	// etcd/raft elects no leader within one election timeout of the last heartbeat.
@@ -75,6 +94,10 @@ func TestInvalidArgumentsAreNamed(t *testing.T) {
 		"-payload 15":       "payload is 15",
 		"-groups 0":         "groups is 0",
 		"-rounds 0":         "rounds is 0",
+		"-volume tape":      `unknown volume "tape"`,
+		"-cores 2,2":        "cores is [2 2]",
+		"-cores 0":          "cores is [0]",
+		"-cores 9999":       "are available from first-core 0",
 		"-rate -1":          "rate is -1",
 		"-profile cpu":      "requires an output directory",
 		"calm":              `unexpected argument "calm"`,

@@ -42,6 +42,9 @@ type Statistics struct {
 type Volume struct {
 	config Config
 	sleep  func(time.Duration)
+	// smallSyncSleep replaces sleep in a sync of at most maxSmallSyncBytes.
+	smallSyncSleep    func(time.Duration)
+	maxSmallSyncBytes int64
 
 	mutex                         sync.Mutex
 	operationsFreeAt, bytesFreeAt time.Time
@@ -50,6 +53,11 @@ type Volume struct {
 
 // New returns an idle volume.
 func New(config Config) *Volume { return &Volume{config: config, sleep: blockThread} }
+
+// SetSmallSyncSleep makes each sync of at most maxBytes wait by calling sleep. Call it before the volume is used.
+func (v *Volume) SetSmallSyncSleep(maxBytes int64, sleep func(time.Duration)) {
+	v.maxSmallSyncBytes, v.smallSyncSleep = maxBytes, sleep
+}
 
 // GetStatistics returns the counts so far.
 func (v *Volume) GetStatistics() Statistics {
@@ -99,7 +107,15 @@ func (v *Volume) writeExtents(extents []extent) time.Time {
 func (v *Volume) syncExtents(extents []extent, syncStorage func() error) error {
 	endAt := v.writeExtents(extents).Add(v.config.SyncDuration + rand.N(v.config.SyncJitter+1))
 	err := syncStorage()
-	v.sleep(time.Until(endAt))
+	var byteCount int64
+	for _, e := range extents {
+		byteCount += e.end - e.start
+	}
+	sleep := v.sleep
+	if v.smallSyncSleep != nil && byteCount <= v.maxSmallSyncBytes {
+		sleep = v.smallSyncSleep
+	}
+	sleep(time.Until(endAt))
 	lateness := time.Since(endAt)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
 
 const (
@@ -22,10 +24,12 @@ const (
 type LogFile struct {
 	file   *os.File
 	offset int64
+	// blocks is nil without an emulated volume.
+	blocks *volume.File
 }
 
-// CreateLogFile creates the log in directory, and writes all of its blocks.
-func CreateLogFile(directory string) (*LogFile, error) {
+// CreateLogFile creates the log in directory, and writes all of its blocks. device may be nil.
+func CreateLogFile(directory string, device *volume.Volume) (*LogFile, error) {
 	file, err := os.Create(filepath.Join(directory, "log"))
 	if err != nil {
 		return nil, err
@@ -36,7 +40,22 @@ func CreateLogFile(directory string) (*LogFile, error) {
 			return nil, err
 		}
 	}
-	return &LogFile{file: file}, file.Sync()
+	logFile := &LogFile{file: file}
+	if device != nil {
+		logFile.blocks = device.NewFile()
+	}
+	return logFile, file.Sync()
+}
+
+func (l *LogFile) syncStorage() error { return unix.Fdatasync(int(l.file.Fd())) }
+
+// syncWrite makes the byteCount bytes at l.offset durable.
+func (l *LogFile) syncWrite(byteCount int) error {
+	if l.blocks == nil {
+		return l.syncStorage()
+	}
+	l.blocks.RecordWrite(l.offset, byteCount)
+	return l.blocks.Sync(l.syncStorage)
 }
 
 // WriteDurably appends data and calls fdatasync. An I/O error terminates the process.
@@ -47,8 +66,8 @@ func (l *LogFile) WriteDurably(data []byte) {
 	if _, err := l.file.WriteAt(data, l.offset); err != nil {
 		log.Fatalf("write %d bytes at offset %d: %v", len(data), l.offset, err)
 	}
-	l.offset += int64(len(data))
-	if err := unix.Fdatasync(int(l.file.Fd())); err != nil {
+	if err := l.syncWrite(len(data)); err != nil {
 		log.Fatalf("fdatasync %s: %v", l.file.Name(), err)
 	}
+	l.offset += int64(len(data))
 }

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	coresPerHost = 2
+	defaultCoresPerHost = 2
 	// logExcerptBytes is how much of a host's output an error includes.
 	logExcerptBytes = 3000
 )
@@ -43,17 +43,36 @@ type cluster struct {
 	addressReleases []func()
 }
 
-// selectCores returns the cores of all hosts, or nil if fewer than needed are available from firstCore on.
-func selectCores(firstCore int) ([]int, error) {
-	cores, err := subprocess.ListCores()
+// selectCores returns the cores of each host, or nil if fewer than needed are available from firstCore on. That is an
+// error if counts is set, which has one core count for all hosts, or one for each.
+func selectCores(firstCore int, counts []int) ([][]int, error) {
+	hostCounts := counts
+	switch len(counts) {
+	case 0:
+		hostCounts = slices.Repeat([]int{defaultCoresPerHost}, load.HostCount)
+	case 1:
+		hostCounts = slices.Repeat(counts, load.HostCount)
+	}
+	if len(hostCounts) != load.HostCount || slices.Min(hostCounts) < 1 {
+		return nil, fmt.Errorf("cores is %v, expected 1 or %d positive counts", counts, load.HostCount)
+	}
+	available, err := subprocess.ListCores()
 	if err != nil {
 		return nil, fmt.Errorf("list the available cores: %w", err)
 	}
-	cores = slices.DeleteFunc(cores, func(core int) bool { return core < firstCore })
-	if len(cores) < load.HostCount*coresPerHost {
-		return nil, nil
+	available = slices.DeleteFunc(available, func(core int) bool { return core < firstCore })
+	var cores [][]int
+	remaining := available
+	for _, count := range hostCounts {
+		if count > len(remaining) && len(counts) == 0 {
+			return nil, nil
+		}
+		if count > len(remaining) {
+			return nil, fmt.Errorf("cores is %v, but only %d are available from first-core %d", hostCounts, len(available), firstCore)
+		}
+		cores, remaining = append(cores, remaining[:count]), remaining[count:]
 	}
-	return cores[:load.HostCount*coresPerHost], nil
+	return cores, nil
 }
 
 // reserveAddresses returns an address for each host, which stays reserved until stopProcesses.

@@ -25,6 +25,8 @@ import (
 type Options struct {
 	RoundCount int
 	FirstCore  int
+	// CoreCounts is empty, or has one core count for all hosts, or one for each.
+	CoreCounts []int
 	// Seed is the seed of the first round. Within a round, all systems get the same requests.
 	Seed         uint64
 	StartTimeout time.Duration
@@ -97,7 +99,7 @@ func RunWorkload(ctx context.Context, options Options, workload Workload) error 
 	if err := errors.Join(options.prepareOptions(), err); err != nil {
 		return err
 	}
-	cores, err := selectCores(options.FirstCore)
+	cores, err := selectCores(options.FirstCore, options.CoreCounts)
 	if err != nil {
 		return err
 	}
@@ -196,11 +198,11 @@ func (t *trial) printResult(result *measurement, suffix string) {
 	}
 }
 
-func describePinning(cores []int) string {
+func describePinning(cores [][]int) string {
 	if len(cores) == 0 {
 		return fmt.Sprintf("not pinned (%d cores available)", runtime.NumCPU())
 	}
-	return fmt.Sprintf("pinned in pairs to cores %v", cores)
+	return fmt.Sprintf("pinned to cores %v", cores)
 }
 
 func printHeading(options Options, workload Workload, placement string) {

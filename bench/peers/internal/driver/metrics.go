@@ -74,6 +74,23 @@ var metrics = []metric{
 	{"Dirtied or directly written, MiB/s", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.WrittenBytes }) / (1 << 20)
 	}, false, false},
+	{"Loop time per commit, all hosts, ns", func(m *measurement) float64 {
+		share := m.sumPerSecond(getLoopSeconds)
+		return selectIf(share > 0, share*1e9/m.getCommitRate())
+	}, false, false},
+	{"Busiest loop, %", func(m *measurement) float64 {
+		seconds := m.findMaximum(getLoopSeconds)
+		return selectIf(seconds > 0, 100*seconds/m.config.Duration.Seconds())
+	}, false, false},
+	{"Device bytes per payload byte, mean host", func(m *measurement) float64 {
+		rate := m.sumPerSecond(func(r host.Result) float64 { return r.Usage.DeviceBytes }) / float64(len(m.hosts))
+		return selectIf(m.config.VolumeName != "" && m.config.LargePayloadBytes == 0,
+			rate/m.getCommitRate()/float64(m.config.PayloadBytes))
+	}, false, false},
+	{"Device operations, busiest host, /s", func(m *measurement) float64 {
+		count := m.findMaximum(func(r host.Result) float64 { return r.Usage.DeviceOperations })
+		return selectIf(m.config.VolumeName != "", count/m.config.Duration.Seconds())
+	}, false, false},
 	{"Peak disk use, MiB", func(m *measurement) float64 { return float64(m.peakDiskBytes) / (1 << 20) }, false, false},
 }
 
@@ -84,6 +101,8 @@ func selectIf(isApplicable bool, value float64) float64 {
 	}
 	return value
 }
+
+func getLoopSeconds(result host.Result) float64 { return result.Usage.LoopSeconds }
 
 func getCPUSeconds(result host.Result) float64 {
 	return result.Usage.UserSeconds + result.Usage.SystemSeconds

@@ -38,8 +38,9 @@ type trial struct {
 	name string
 	// localHosts has the indexes of the hosts that run on this machine.
 	localHosts []int
-	cores      []int
-	cluster    cluster
+	// cores is indexed by host, and is nil if the hosts are not pinned.
+	cores   [][]int
+	cluster cluster
 }
 
 // newTrial returns a trial whose hosts all run on this machine, unpinned. round starts at 0.
@@ -192,8 +193,10 @@ func (t *trial) openHosts(ctx context.Context, addresses []string) error {
 	defer func() { _ = counters.Close() }()
 	environment := getHostEnvironment(strings.Fields(t.options.HostEnvironment))
 	for _, index := range t.localHosts {
-		coreCount := len(t.cores) / load.HostCount
-		cores := t.cores[index*coreCount:][:coreCount]
+		var cores []int
+		if t.cores != nil {
+			cores = t.cores[index]
+		}
 		if err := t.cluster.startProcess(index, t.candidate.executable, environment, cores, counters); err != nil {
 			return err
 		}

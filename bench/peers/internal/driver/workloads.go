@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
+	"github.com/lorimer-scheduling/termraft/bench/peers/internal/systems"
 )
 
 // procedure is the sequence of trials that makes one round of one system.
@@ -45,7 +46,7 @@ func ListWorkloads() []Workload {
 	// hashicorp/raft, with its own files and connections for each group, is not run with 3,000 groups by default.
 	scalable := []string{"termraft", "etcd", "dragonboat", "floor"}
 	forwarding := []string{"termraft", "etcd", "dragonboat"}
-	define := func(name, description string, systems []string, steps procedure, modify func(*load.Config)) Workload {
+	define := func(name, description string, names []string, steps procedure, modify func(*load.Config)) Workload {
 		config := load.Config{
 			GroupCount: 300, PayloadBytes: 128, Rate: 60_000, ZipfExponent: 0.99, KilledHost: load.NoHost,
 			MinimumSleep: 100 * time.Microsecond, WarmUp: steadyWarmUp, Duration: 5 * time.Second,
@@ -56,7 +57,7 @@ func ListWorkloads() []Workload {
 		if modify != nil {
 			modify(&config)
 		}
-		return Workload{Name: name, Description: description, Systems: systems, Config: config, procedure: steps}
+		return Workload{Name: name, Description: description, Systems: names, Config: config, procedure: steps}
 	}
 	return []Workload{
 		define("calm", "open loop without faults", all, runOnce, nil),
@@ -69,10 +70,11 @@ func ListWorkloads() []Workload {
 			}),
 		define("tenfold", "ten times the groups and the rate", scalable, runOnce,
 			func(c *load.Config) { c.GroupCount, c.Rate = 3000, 600_000 }),
-		define("heap", "beside an application heap of 1 GiB of pointers", []string{"termraft"}, runOnce,
+		define("heap", "beside an application heap of 1 GiB of pointers, with a forced collection", []string{"termraft"}, runOnce,
 			func(c *load.Config) {
 				c.Rate = 400_000
 				c.HeapBytes = 1 << 30
+				c.ForcesCollection = true
 				c.Duration = time.Minute
 			}),
 		define("large-entries", "beside one entry of 8 MiB per second, in another group", []string{"termraft"}, runOnce,
@@ -159,7 +161,8 @@ func (w Workload) validateConfig() error {
 	case c.WarmUp < 0:
 		return fmt.Errorf("warm-up is %v, expected at least 0", c.WarmUp)
 	}
-	return nil
+	_, err := systems.NewVolume(c.VolumeName)
+	return err
 }
 
 func (w Workload) describeConfig() string {
@@ -172,6 +175,9 @@ func (w Workload) describeConfig() string {
 		parts = append(parts, formatValue(c.Rate)+" proposals/s")
 	}
 	parts = append(parts, fmt.Sprintf("%d-byte payloads", c.PayloadBytes), fmt.Sprintf("zipf %v", c.ZipfExponent))
+	if c.VolumeName != "" {
+		parts = append(parts, "emulated "+c.VolumeName+" volumes")
+	}
 	if c.Forward {
 		parts = append(parts, "proposed on random replicas")
 	}

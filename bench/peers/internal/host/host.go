@@ -10,12 +10,14 @@ import (
 	"net"
 	"net/rpc"
 	"os"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/systems"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
 
 // ProcessVariable is the environment variable that makes the executable run as a host. The process inherits a control
@@ -56,6 +58,9 @@ type Service struct {
 	tracker  *load.Tracker
 	system   load.System
 	heap     []*heapNode
+	// device is nil without an emulated volume, and getLoopTime for a system that does not measure its loop.
+	device      *volume.Volume
+	getLoopTime func() time.Duration
 }
 
 // ServeIfRequested returns immediately unless ProcessVariable is set. Otherwise it serves the control socket and exits
@@ -92,6 +97,9 @@ func (s *Service) Open(settings Settings, _ *struct{}) error {
 	if err != nil {
 		return err
 	}
+	if s.device, err = systems.NewVolume(settings.Load.VolumeName); err != nil {
+		return err
+	}
 	s.settings = settings
 	s.heap = allocateHeap(settings.Load.HeapBytes)
 	counters := os.NewFile(countersDescriptor, "counters")
@@ -109,6 +117,9 @@ func (s *Service) Open(settings Settings, _ *struct{}) error {
 		Addresses:     settings.Addresses,
 		DataDirectory: directory,
 		Tracker:       s.tracker,
+		Volume:        s.device,
+
+		SetLoopTimeSource: func(getLoopTime func() time.Duration) { s.getLoopTime = getLoopTime },
 	})
 	return err
 }
@@ -131,7 +142,10 @@ func (s *Service) Run(origin time.Time, result *Result) error {
 	})
 	tasks.Go(func() (err error) {
 		time.Sleep(time.Until(origin))
-		result.Usage, err = measureUsage(s.settings)
+		if s.settings.Load.ForcesCollection {
+			time.AfterFunc(s.settings.Load.Duration/4, runtime.GC)
+		}
+		result.Usage, err = s.measureUsage()
 		return err
 	})
 	result.TransferCount = s.churnLeaders(origin)

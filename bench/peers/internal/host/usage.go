@@ -26,6 +26,10 @@ type Usage struct {
 	ContextSwitches float64
 	Allocations     float64
 	WrittenBytes    float64
+	// LoopSeconds is the working time of the event loop, or 0 if the system does not measure it.
+	LoopSeconds float64
+	// DeviceBytes and DeviceOperations are the writes to the emulated volume.
+	DeviceBytes, DeviceOperations float64
 	// MachineSeconds is the CPU time of all processes on the machine.
 	MachineSeconds float64
 	// PeakResidentBytes covers the whole life of the process until the end of the load.
@@ -33,7 +37,8 @@ type Usage struct {
 }
 
 // measureUsage sleeps for the duration of the load, and writes the requested profiles of that interval.
-func measureUsage(settings Settings) (usage Usage, err error) {
+func (s *Service) measureUsage() (usage Usage, err error) {
+	settings := s.settings
 	for _, name := range settings.Profiles {
 		stopProfile, startErr := startProfile(name, settings.ProfilePrefix+name)
 		if startErr != nil {
@@ -41,9 +46,12 @@ func measureUsage(settings Settings) (usage Usage, err error) {
 		}
 		defer func() { err = errors.Join(err, stopProfile()) }()
 	}
-	before, beforeErr := readUsage()
+	before, beforeErr := s.readUsage()
 	time.Sleep(settings.Load.Duration)
-	usage, err = readUsage()
+	usage, err = s.readUsage()
+	usage.LoopSeconds -= before.LoopSeconds
+	usage.DeviceBytes -= before.DeviceBytes
+	usage.DeviceOperations -= before.DeviceOperations
 	usage.UserSeconds -= before.UserSeconds
 	usage.SystemSeconds -= before.SystemSeconds
 	usage.ContextSwitches -= before.ContextSwitches
@@ -54,7 +62,19 @@ func measureUsage(settings Settings) (usage Usage, err error) {
 }
 
 // readUsage returns the totals since the start of the process.
-func readUsage() (Usage, error) {
+func (s *Service) readUsage() (Usage, error) {
+	usage, err := readProcessUsage()
+	if s.getLoopTime != nil {
+		usage.LoopSeconds = s.getLoopTime().Seconds()
+	}
+	if s.device != nil {
+		statistics := s.device.GetStatistics()
+		usage.DeviceBytes, usage.DeviceOperations = float64(statistics.WrittenBytes), float64(statistics.OperationCount)
+	}
+	return usage, err
+}
+
+func readProcessUsage() (Usage, error) {
 	var resources unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &resources); err != nil {
 		return Usage{}, fmt.Errorf("getrusage: %w", err)

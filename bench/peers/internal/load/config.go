@@ -23,6 +23,10 @@ type Config struct {
 	LargePayloadBytes int
 	// HeapBytes is the size of the pointers that each host keeps alive, as the application around a library would.
 	HeapBytes int
+	// ForcesCollection starts one garbage collection on every host, after a quarter of Duration.
+	ForcesCollection bool
+	// VolumeName selects the emulated volume that each host gets. If it is empty, the real disk sets the timing.
+	VolumeName string
 	// StateBytes is the size that each snapshot of termraft has besides its Digest.
 	StateBytes int
 	// Rate is the number of proposals per second over all hosts, in an open loop.

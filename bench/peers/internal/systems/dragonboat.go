@@ -82,6 +82,7 @@ func openDragonboat(environment Environment) (load.System, error) {
 		Engine: config.EngineConfig{ExecShards: 1, CommitShards: 1, ApplyShards: 1, SnapshotShards: 2, CloseShards: 1},
 		LogDB:  config.GetTinyMemLogDBConfig(),
 	}
+	expert.FS = mountDragonboatVolume(environment.Volume)
 	expert.LogDB.Shards = 1
 	expert.LogDB.KVWriteBufferSize = 16 << 20
 	if environment.GroupCount <= maxTanGroupCount {

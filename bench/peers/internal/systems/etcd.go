@@ -108,7 +108,7 @@ func openEtcd(environment Environment) (load.System, error) {
 			return nil, err
 		}
 	}
-	logFile, err := datapath.CreateLogFile(environment.DataDirectory)
+	logFile, err := datapath.CreateLogFile(environment.DataDirectory, environment.Volume)
 	if err != nil {
 		return nil, err
 	}

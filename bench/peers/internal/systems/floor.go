@@ -48,7 +48,7 @@ func openFloor(environment Environment) (load.System, error) {
 		unwritten:       load.NewQueue[byte](),
 	}
 	var err error
-	if f.logFile, err = datapath.CreateLogFile(environment.DataDirectory); err != nil {
+	if f.logFile, err = datapath.CreateLogFile(environment.DataDirectory, environment.Volume); err != nil {
 		return nil, err
 	}
 	if f.mesh, err = datapath.OpenMesh(environment.Addresses, environment.Host, f.receiveMessages); err != nil {

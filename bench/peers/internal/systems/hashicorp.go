@@ -86,7 +86,7 @@ func (h *hashicorpHost) startGroup(index int, layer groupStreamLayer) error {
 	if err != nil {
 		return err
 	}
-	cache, err := raft.NewLogCache(max(512, 65536/h.environment.GroupCount), store)
+	cache, err := raft.NewLogCache(max(512, 65536/h.environment.GroupCount), mountHashicorpVolume(store, h.environment.Volume))
 	if err != nil {
 		return err
 	}

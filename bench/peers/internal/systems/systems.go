@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/bench/peers/internal/load"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
 
 // attemptTimeout is how long a peer's adapter waits for a proposal that may have been dropped silently.
@@ -22,6 +23,10 @@ type Environment struct {
 	// DataDirectory exists and is empty. It is in the process's working directory, which a machine's hosts share.
 	DataDirectory string
 	Tracker       *load.Tracker
+	// Volume is nil without an emulated volume.
+	Volume *volume.Volume
+	// SetLoopTimeSource receives the function that returns the working time of the system's event loop.
+	SetLoopTimeSource func(getLoopTime func() time.Duration)
 }
 
 // Kind is a system's role in the comparison.
