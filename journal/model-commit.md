@@ -90,3 +90,20 @@ All pass, with SPIN 6.5.2. Each term's first entry and each membership counts as
   keep the frame copy, or make sure that it finds no unsealed frame.
 - Failed writes, damaged seals, several segments, and a database that is ahead of its log.
 - Membership changes of five voters. The two models are not composed mechanically, and neither are snapshots with membership changes.
+
+## What the rules mean for the present log
+
+From reading `internal/wal/{write,seal,frame_copy}.go` against the rules above. Nothing here is modelled or built.
+
+- `writeSeal` selects its block by the parity of the frame's number. Synced seals will skip frames, so two in a row could use
+  one block. They need a counter of their own.
+- `WriteAndNotify` calls `retireSegments` right after the frame that declares them unneeded. Relocated records and the host's
+  state travel in ordinary frames, so the log must ask for that seal itself. The loop cannot tell from its batch.
+- A header already has its predecessor's checksum, `precedingChecksum`. `beginFrame` takes it from the last durable frame, and
+  would have to take it from the frame in flight. If that write fails, both frames must be encoded again, since the retry starts
+  a new segment, whose number is in the records' checksums.
+- `addCopiedFrames` concludes from a copy of frame n that n − 1 was durable. That is false with two writes in flight, so a host
+  that writes copies keeps one in flight, or uses the stored prefix there too.
+- An option to measure with a bare majority: a host that is asked for seals resumes its copies instead. A copy is concurrent with
+  its frame, where a seal follows it, so the latency with two hosts down would stay as it is. Sole voters and hosts before the
+  finalization need that mode anyway. The change between the modes needs a model.
