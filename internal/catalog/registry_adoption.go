@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -14,7 +16,7 @@ import (
 // checkNewAddress fails if the directory, which last announced previous, has moved without the operator's decision.
 func (r *Registry) checkNewAddress(previous string) error {
 	c, config := &r.content, &r.config
-	isSameListener := config.ListenAddress != "" && config.ListenAddress == c.ListenAddress
+	isSameListener := config.ListenAddress != "" && config.ListenAddress == c.ListenAddress && getPort(previous) == getPort(config.Address)
 	hasMoved := previous != "" && previous != config.Address && !isSameListener || c.HasMoved && c.Branch.IsPending
 	switch {
 	case r.incarnation == 0 || c.IsAdopted:
@@ -27,6 +29,20 @@ func (r *Registry) checkNewAddress(previous string) error {
 			"`termraft adopt --new-cluster-id` for a drill (AdoptDataDirWithOptions)", config.Host, config.Address, previous)
 	}
 	return nil
+}
+
+func getPort(address string) string {
+	_, port, _ := net.SplitHostPort(address)
+	return port
+}
+
+// FindAnnouncedPort returns the port that the last run announced, if that came from listenAddress, or else "".
+func FindAnnouncedPort(storedRegistry []byte, listenAddress string) string {
+	var r Registry
+	if json.Unmarshal(storedRegistry, &r.content) != nil || r.content.ListenAddress != listenAddress {
+		return ""
+	}
+	return getPort(r.content.Address)
 }
 
 // GetAdoptionError returns why this run of the host connects to no other, or nil.

@@ -110,7 +110,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	config := &h.config
 	// Listening only now keeps peers' connections refused during recovery, so that they know that the host is down.
 	if config.Listener == nil {
-		if config.Listener, err = listenForPeers(config); err != nil {
+		if config.Listener, err = listenForPeers(config, stored.State.Registry); err != nil {
 			return err
 		}
 	}

@@ -5,16 +5,24 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
-func listenForPeers(config *Config) (listener net.Listener, err error) {
+// listenForPeers prefers the announced port of the last run to a new ephemeral one, which would need an adoption.
+func listenForPeers(config *Config, storedRegistry []byte) (listener net.Listener, err error) {
 	address := cmp.Or(config.ListenAddr, config.Peers[config.HostID])
+	announcedPort := catalog.FindAnnouncedPort(storedRegistry, address)
 	if !config.IsLoopbackOnly {
 		if address, err = listen.ResolveAddress(address); err != nil {
 			return nil, fmt.Errorf("resolve the listen address: %w", err)
+		}
+	}
+	if host, port, _ := net.SplitHostPort(address); port == "0" && announcedPort != "" {
+		if listener, err = net.Listen("tcp", net.JoinHostPort(host, announcedPort)); err == nil {
+			return listener, nil
 		}
 	}
 	return net.Listen("tcp", address)

@@ -16,7 +16,7 @@ func TestHostThatAcceptsOtherMachinesResolvesItsListenAddress(t *testing.T) {
 	}
 	for _, address := range []string{machineName + ":0", "localhost:0"} {
 		expected, expectedErr := listen.ResolveAddress(address)
-		listener, err := listenForPeers(&Config{ListenAddr: address, InsecurePlaintext: true})
+		listener, err := listenForPeers(&Config{ListenAddr: address, InsecurePlaintext: true}, nil)
 		if (err == nil) != (expectedErr == nil) {
 			t.Fatalf("listening on %s gave the error %v, expected %v", address, err, expectedErr)
 		} else if err != nil {
