@@ -18,6 +18,10 @@ type assignment struct {
 	attempt uint64
 	// isEnded says that a finish of attempt was applied or refused.
 	isEnded bool
+	// laterCount counts the unfinished attempts that were read after attempt, of which lastAttempt is the last. The others
+	// have been superseded as attempt has, so their finishes name attempt, and are refused too.
+	laterCount  uint32
+	lastAttempt uint64
 }
 
 // assignmentCache holds the assignments that a client has returned to its caller, for Client.FinishTask.
@@ -31,8 +35,17 @@ func (c *assignmentCache) recordRead(key assignmentKey, attempt uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	known, isKnown := c.findAssignment(key)
-	if !isKnown || known.isEnded && known.attempt != attempt {
-		known = assignment{attempt: attempt}
+	if !isKnown {
+		known = assignment{attempt: attempt, lastAttempt: attempt}
+	} else if attempt != known.lastAttempt {
+		known.lastAttempt = attempt
+		known.laterCount++
+	}
+	if known.isEnded && known.laterCount > 0 {
+		known.isEnded = false
+		if known.laterCount--; known.laterCount == 0 {
+			known.attempt = attempt
+		}
 	}
 	c.storeAssignment(key, known)
 }
@@ -41,7 +54,8 @@ func (c *assignmentCache) recordEnd(key assignmentKey, attempt uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if known, isKnown := c.findAssignment(key); isKnown && known.attempt == attempt {
-		c.storeAssignment(key, assignment{attempt: attempt, isEnded: true})
+		known.isEnded = true
+		c.storeAssignment(key, known)
 	}
 }
 
