@@ -87,7 +87,11 @@ func connectToListener(t *testing.T, listener net.Listener, config *tls.Config) 
 // exchangeProposal returns the error of one proposal on conn.
 func exchangeProposal(conn net.Conn) error {
 	_, writeErr := conn.Write(appendRequest(nil, &wireRequest{id: 1, group: testGroup, data: []byte("a")}))
-	reply, err := newFrameReader(conn).readReply()
+	frames := newFrameReader(conn)
+	reply, err := frames.readReply()
+	for err == nil && reply.Err == nil && reply.id == progressRequestID { // a report about an earlier request
+		reply, err = frames.readReply()
+	}
 	return errors.Join(writeErr, err, reply.Err)
 }
 
