@@ -1,6 +1,7 @@
 package main
 
 var engineDefects = []defect{
+	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"database is not synced after a restore", "apply/snapshot.go", "if err == nil && m.Database != nil {", "if false {"},
 	{"failed write is not repeated", "engine/disk.go", "if !e.sleep(backoff) {", "if e.sleep(backoff) || true {"},
 	{"failed write is reported as durable", "engine/disk.go", "postResult(err)", "postResult(nil)"},

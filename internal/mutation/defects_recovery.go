@@ -7,6 +7,5 @@ var recoveryDefects = []defect{
 	{"recovery does not raise the term", "storage/term.go", "max(max(lastTerm, usedTerm)+RecoveryIncrement, uint64(max(0, now.UnixMicro())))", "lastTerm"},
 	{"retained log is deleted before the group serves", "raft/retention.go", "if r.hasAppliedCurrentTerm() && ", "if "},
 	{"retained log is never deleted", "raft/retention.go", "return r.MayYieldTo(lineage) && ", "return false && "},
-	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"retained log is applied", "loop/database.go", "r.applier.dispatched == 0 && r.raft.IsRetained()", "false"},
 }
