@@ -208,30 +208,20 @@ func (c *Client) SubmitTask(ctx context.Context, group termraft.GroupID, task st
 // FinishAttempt reports that worker finished task. attempt is the [Task].Attempt that the worker read when it began the
 // task. The error is ErrTaskNotAssigned if that assignment has ended, even if worker has the task again.
 func (c *Client) FinishAttempt(ctx context.Context, group termraft.GroupID, task, worker string, attempt uint64) error {
-	err := c.proposeCommand(ctx, group, AppendFinishAttempt(nil, task, worker, attempt))
-	if err == nil || errors.Is(err, ErrTaskNotAssigned) || errors.Is(err, ErrTaskNotFound) {
-		c.assignments.recordEnd(assignmentKey{group, task, worker}, attempt)
-	}
-	return err
+	return c.proposeCommand(ctx, group, AppendFinishAttempt(nil, task, worker, attempt))
 }
 
-// FinishTask is FinishAttempt for the oldest unfinished attempt that GetWorker or GetTask of this client has returned. If
-// they have returned none, among their last 65,536 assignments, it finishes the current attempt.
+// FinishTask is FinishAttempt for the oldest unfinished attempt that any read of this client has returned. If they
+// have returned none, among their last 65,536 assignments, it finishes the current attempt.
 //
 // Deprecated: Use [Client.FinishAttempt], which also protects a worker that learns its tasks in another way.
 func (c *Client) FinishTask(ctx context.Context, group termraft.GroupID, task, worker string) error {
-	if attempt, isKnown := c.assignments.findAttempt(assignmentKey{group, task, worker}); isKnown {
-		return c.FinishAttempt(ctx, group, task, worker, attempt)
-	}
 	return c.proposeCommand(ctx, group, AppendFinishTask(nil, task, worker))
 }
 
 // GetWorker is a linearizable read of a worker and its assigned tasks.
 func (c *Client) GetWorker(ctx context.Context, group termraft.GroupID, worker string) (Worker, error) {
 	response := c.Do(ctx, Request{Group: group, Operation: OperationGetWorker, ID: worker})
-	for i, attempt := range response.Worker.Attempts {
-		c.assignments.recordRead(assignmentKey{group, response.Worker.Tasks[i], worker}, attempt)
-	}
 	return response.Worker, response.getError()
 }
 
@@ -239,8 +229,5 @@ func (c *Client) GetWorker(ctx context.Context, group termraft.GroupID, worker s
 // a spec that is not assigned to that worker.
 func (c *Client) GetTask(ctx context.Context, group termraft.GroupID, task string) (Task, error) {
 	response := c.Do(ctx, Request{Group: group, Operation: OperationGetTask, ID: task})
-	if response.Task.State == TaskAssigned {
-		c.assignments.recordRead(assignmentKey{group, task, response.Task.Worker}, response.Task.Attempt)
-	}
 	return response.Task, response.getError()
 }

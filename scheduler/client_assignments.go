@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -24,10 +25,46 @@ type assignment struct {
 	lastAttempt uint64
 }
 
-// assignmentCache holds the assignments that a client has returned to its caller, for Client.FinishTask.
+// assignmentCache holds the assignments that a client has returned to its caller, for finishes that name no attempt.
 type assignmentCache struct {
 	mutex             sync.Mutex
 	current, previous map[assignmentKey]assignment
+}
+
+func decodeFinish(group termraft.GroupID, data []byte) (_ assignmentKey, _ Command, isFinish bool) {
+	if decodeKind(data) != FinishTask {
+		return assignmentKey{}, Command{}, false
+	}
+	command, err := DecodeCommand(data)
+	return assignmentKey{group, string(command.Task), string(command.Worker)}, command, err == nil
+}
+
+// addAttempt returns data, unless it is a finish without an attempt whose assignment has been read.
+func (c *assignmentCache) addAttempt(group termraft.GroupID, data []byte) []byte {
+	if key, command, isFinish := decodeFinish(group, data); isFinish && !command.HasAttempt {
+		if attempt, isKnown := c.findAttempt(key); isKnown {
+			return AppendFinishAttempt(nil, key.task, key.worker, attempt)
+		}
+	}
+	return data
+}
+
+// recordReply stores the assignments that reply reveals or ends. sentCommand is the result of addAttempt for request.
+func (c *assignmentCache) recordReply(request *Request, sentCommand []byte, reply *Reply) {
+	if reply.Err != nil {
+		return
+	}
+	for i, attempt := range reply.Worker.Attempts {
+		c.recordRead(assignmentKey{request.Group, reply.Worker.Tasks[i], request.ID}, attempt)
+	}
+	if request.Operation == OperationGetTask && reply.Task.State == TaskAssigned {
+		c.recordRead(assignmentKey{request.Group, request.ID, reply.Task.Worker}, reply.Task.Attempt)
+	}
+	if key, command, isFinish := decodeFinish(request.Group, sentCommand); isFinish && command.HasAttempt {
+		if err := reply.Code.Err(); err == nil || errors.Is(err, ErrTaskNotAssigned) || errors.Is(err, ErrTaskNotFound) {
+			c.recordEnd(key, command.Attempt)
+		}
+	}
 }
 
 // recordRead keeps an earlier attempt that has not ended, because the caller may still be running it.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"errors"
 	"strconv"
 	"testing"
@@ -72,4 +73,44 @@ func waitForReadState(t *testing.T, client *Client, expected TaskState) {
 		task, err := client.GetTask(t.Context(), testGroup, "task")
 		return err == nil && task.State == expected
 	})
+}
+
+func TestRequestsOfDoAndSendDoNotFinishALaterAssignment(t *testing.T) {
+	t.Parallel()
+	senders := map[string]func(*Client, Request) Response{
+		"Do": func(client *Client, request Request) Response { return client.Do(t.Context(), request) },
+		"Send": func(client *Client, request Request) Response {
+			responses := make(chan Response, 1)
+			client.Send(request, func(response Response) { responses <- response })
+			return <-responses
+		},
+	}
+	for name, send := range senders {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startTestCluster(t, Options{LeaseDuration: 2 * time.Second})
+			client, observer := cluster.newClient(ClientConfig{}), cluster.newClient(ClientConfig{})
+			waitUntil(t, "attempts are enabled", cluster.getShard(1).State.hasPreconditions)
+			checkError(t, client.SubmitTask(t.Context(), testGroup, "task", nil))
+			checkError(t, client.RegisterWorker(t.Context(), testGroup, "worker", 1))
+			waitUntil(t, "the worker has read its task", func() bool {
+				return len(send(client, Request{Group: testGroup, Operation: OperationGetWorker, ID: "worker"}).Worker.Tasks) == 1
+			})
+			waitForReadState(t, observer, TaskPending)
+			checkError(t, client.RegisterWorker(t.Context(), testGroup, "worker", 1))
+			renewInBackground(t, client, "worker")
+			waitForReadState(t, observer, TaskAssigned)
+
+			finish := Request{Group: testGroup, Command: AppendFinishTask(nil, "task", "worker")}
+			response := send(client, finish)
+			if err := response.getError(); !errors.Is(err, ErrTaskNotAssigned) || !bytes.Equal(response.Request.Command, finish.Command) {
+				t.Fatalf("the finish of the first assignment returns %v for the command %q, expected ErrTaskNotAssigned for %q",
+					err, response.Request.Command, finish.Command)
+			}
+			response = send(client, Request{Group: testGroup, Operation: OperationGetTask, ID: "task"})
+			checkError(t, response.getError())
+			response = send(client, finish)
+			checkError(t, response.getError())
+		})
+	}
 }

@@ -15,13 +15,17 @@ import (
 type clientCall struct {
 	client       *Client
 	request      Request
+	command      []byte // request.Command, with the attempt that a finish lacks
 	encoded      remote.Request
 	needsClock   bool
 	attemptCount int
 }
 
 func (c *clientCall) encodeRequest() (err error) {
-	c.encoded, err = encodeRequest(&c.request)
+	request := c.request
+	c.command = c.client.assignments.addAttempt(request.Group, request.Command)
+	request.Command = c.command
+	c.encoded, err = encodeRequest(&request)
 	if !c.isRenewal() {
 		c.encoded.StartedAt = time.Now()
 	}
@@ -62,7 +66,7 @@ func (c *clientCall) sendAsync(done func(Response)) {
 			done(c.newRefusal(err))
 			return
 		}
-		c.encoded.Data = clock.addToCommand(c.request.Command)
+		c.encoded.Data = clock.addToCommand(c.command)
 		c.client.remote.Send(c.encoded, onResponse)
 	}})
 }
@@ -74,7 +78,7 @@ func (c *clientCall) sendAndWait(ctx context.Context) Response {
 			if err != nil {
 				return c.newRefusal(err)
 			}
-			c.encoded.Data = clock.addToCommand(c.request.Command)
+			c.encoded.Data = clock.addToCommand(c.command)
 		}
 		if response, isFinal := c.handleResponse(new(c.client.remote.Do(ctx, c.encoded))); isFinal {
 			return response
@@ -100,6 +104,7 @@ func (c *clientCall) handleResponse(encoded *remote.Response) (_ Response, isFin
 		return Response{}, false
 	}
 	reply := decodeReply(&encoded.Reply, &c.request, c.encoded.Data)
+	c.client.assignments.recordReply(&c.request, c.command, &reply)
 	return Response{Reply: reply, Request: c.request, AttemptCount: c.attemptCount}, true
 }
 

@@ -91,8 +91,8 @@ func AppendFinishAttempt(buffer []byte, task, worker string, attempt uint64) []b
 	return appendNumbers(AppendFinishTask(buffer, task, worker), attempt)
 }
 
-// AppendFinishTask appends a command that finishes task if it is assigned to worker, in any attempt. Workers use
-// [AppendFinishAttempt].
+// AppendFinishTask appends a command that finishes task if it is assigned to worker, in any attempt. A [Client]
+// adds the attempt that it has read, as [Client.FinishTask] describes. Workers use [AppendFinishAttempt].
 func AppendFinishTask(buffer []byte, task, worker string) []byte {
 	return appendField(appendField(append(buffer, byte(FinishTask)), task), worker)
 }
