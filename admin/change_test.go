@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func expectSuccess(t *testing.T, host *termraft.Host, target, expectedGroups string) {
@@ -112,13 +113,20 @@ func TestHostAddsAnotherAndRemovesItself(t *testing.T) {
 func TestMissingAddressIsReportedUntilItIsSet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := diagnosistest.StartCluster(t, 3, 1)
-		// Hosts exchange their address books while they start.
-		time.Sleep(10 * cluster.GetHost(1).Info().ElectionTimeout)
 		const target = "set-peer-address?host=9&address=host9.invalid:1"
 		expectSuccess(t, cluster.GetHost(1), target, "[]")
 		expectSuccess(t, cluster.GetHost(1), "add-member?groups=1&host=9", "[1]")
-		waitForProblems(t, cluster, 2, "missing_address:1 learner:1")
+		waitForProblems(t, cluster, 2, "learner:1")
+		// A member asks the others for a missing address, so only an isolated host lacks one for long.
+		cluster.IsolateHost(2)
+		require.NoError(t, cluster.GetHost(2).Groups()[0].Stop(t.Context()))
+		require.NoError(t, cluster.GetHost(2).RemovePeerAddress(9))
+		cluster.CrashHost(2)
+		cluster.RestartHost(2)
+		waitForProblems(t, cluster, 2, "leaderless:1 catalog_no_majority:0 missing_address:1 learner:1")
 		expectSuccess(t, cluster.GetHost(2), target, "[]")
+		waitForProblems(t, cluster, 2, "leaderless:1 catalog_no_majority:0 learner:1")
+		cluster.HealNetwork()
 		waitForProblems(t, cluster, 2, "learner:1")
 		expectSuccess(t, cluster.GetHost(2), "remove-member?groups=all&host=9&wait=true", "[1]")
 		waitForProblems(t, cluster, 2, "")

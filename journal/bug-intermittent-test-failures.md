@@ -9,6 +9,7 @@ Found by models that repeated the tests on a busy machine.
 | `TestPipelinedRequestsReachLeaderAndReadTheirWrites` | Once | From reading: the client avoids a slow host, so one burst may miss it | The burst repeats until every host has served a read |
 | `TestOverloadOfTheCatalogEndsByItselfAndSparesRunningGroups` | Once; not in 10 repetitions | From reading: `Close` is bounded, and returned during a slow sync | The fixture waits for that sync |
 | `TestRestoreRefusesAnUnrelatedGroupWithTermsFromTheClock` | 1 of 500 | Two random lineages look related in one case of 1,000 | [The restore compares the clusters too](bug-restore-relates-groups-by-chance.md) |
+| `TestMissingAddressIsReportedUntilItIsSet` | 3 of 2,400 | A member asks its peers for a missing address within 100 ms, and the test had to poll inside that interval. Two earlier guesses only moved the interval | The host is isolated and removes the address, so the problem lasts until the test sets it |
 
 ## Tests in real time
 
