@@ -32,7 +32,7 @@ func readPage(t *testing.T, path string) markdown.Page {
 }
 
 func TestRelativeLinksResolve(t *testing.T) {
-	for _, path := range findFiles(t, "../*.md", "*.md", "../journal/*.md", "../bench/*/*.md") {
+	for _, path := range findFiles(t, "../*.md", "*.md", "internals/*.md", "../journal/*.md", "../journal/bugs/*.md", "../bench/*/*.md") {
 		for _, link := range readPage(t, path).Links {
 			if strings.Contains(link, "://") {
 				continue
@@ -53,7 +53,7 @@ func TestRelativeLinksResolve(t *testing.T) {
 
 func TestReadmeListsEveryPage(t *testing.T) {
 	links := readPage(t, "../README.md").Links
-	for _, path := range findFiles(t, "*.md") {
+	for _, path := range findFiles(t, "*.md", "internals/*.md") {
 		if !slices.Contains(links, "docs/"+path) {
 			t.Errorf("README.md has no link to docs/%s", path)
 		}
@@ -71,7 +71,7 @@ func TestGoBlocksAreCompiled(t *testing.T) {
 		}
 		sources = append(sources, normalizeSpace(string(content)))
 	}
-	for _, path := range findFiles(t, "../*.md", "*.md") {
+	for _, path := range findFiles(t, "../*.md", "*.md", "internals/*.md") {
 		for _, block := range readPage(t, path).Blocks {
 			isExcerpt := func(source string) bool { return strings.Contains(source, normalizeSpace(block.Code)) }
 			if block.Language == "go" && !slices.ContainsFunc(sources, isExcerpt) {

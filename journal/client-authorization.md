@@ -23,7 +23,7 @@ reasoning, and not built.
 ## Roles
 
 Old certificates of operators and of workers are indistinguishable, so a client URI without a role at first stayed an operator's.
-It now [has no rights](bug-access-limits.md).
+It now [has no rights](bugs/access-limits.md).
 New certificates keep that URI, because a program's `Authorize` may match it, and add one URI for each role. A misspelled
 role grants nothing, and does not fall back to `operator`.
 

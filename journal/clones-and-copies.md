@@ -89,7 +89,7 @@ brings the old one back, so that the peers still check the adopted ids against t
 
 The price: a group whose unmoved voters are no majority waits until they are, or for `adopt`. That includes a sole voter, and a move
 while another voter is down. Hosts that swap addresses keep their ids, since no twin can run at an address that `Peers` gives to another host.
-An image from between a move and its adoption [needs one more watermark](bug-image-from-before-an-adoption.md).
+An image from between a move and its adoption [needs one more watermark](bugs/image-from-before-an-adoption.md).
 
 Wrong guess: *a majority with new ids can always be adopted.* The tests passed, but 7 of 8 drills with real processes stopped for good. The
 remaining host still led for one ET, and appended the promotion of both. That joint membership needed their old and their new ids. A leader
@@ -102,7 +102,7 @@ empty, and only a rival with the same token marks it.
 
 Hosts 2 and 3 cannot tell whether silent host 1 is late, or has committed with an earlier restore of host 2. So a restored directory takes
 part in no group until every voter has answered once. An empty host's answer counted at first, as the way out if a voter is gone, which
-[lost writes](bug-empty-host-witnesses-restore.md). Random ids would avoid the wait, but each host restores alone, so no other would know them.
+[lost writes](bugs/empty-host-witnesses-restore.md). Random ids would avoid the wait, but each host restores alone, so no other would know them.
 
 ## A majority that is remounted after its replacement
 
@@ -144,10 +144,10 @@ move and copy, with what the hosts can observe and the outcome. It was written f
 
 | Evidence | Separates | Bugs |
 |---|---|---|
-| A peer reaches the process at its previous address | A rename, or new routes, from a copy | [A renamed image](bug-renamed-image-keeps-its-votes.md), [a split by a rename](bug-rename-splits-a-cluster.md), [a copy with its original's address](bug-copy-announces-its-originals-address.md) |
-| Another host answers at the previous address | A swap from an image | [A swap](bug-swap-with-short-peers.md) |
-| The id and the address of a move | A late host from an earlier image | [An image from before a move](bug-image-from-before-a-move.md) |
-| None | | [A copy with an original in `Peers`](bug-copy-with-an-original-in-peers.md), [a moved majority](bug-moved-majority-waits-for-adopt.md) |
+| A peer reaches the process at its previous address | A rename, or new routes, from a copy | [A renamed image](bugs/renamed-image-keeps-its-votes.md), [a split by a rename](bugs/rename-splits-a-cluster.md), [a copy with its original's address](bugs/copy-announces-its-originals-address.md) |
+| Another host answers at the previous address | A swap from an image | [A swap](bugs/swap-with-short-peers.md) |
+| The id and the address of a move | A late host from an earlier image | [An image from before a move](bugs/image-from-before-a-move.md) |
+| None | | [A copy with an original in `Peers`](bugs/copy-with-an-original-in-peers.md), [a moved majority](bugs/moved-majority-waits-for-adopt.md) |
 
 ## A command instead of the inference
 

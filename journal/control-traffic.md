@@ -8,7 +8,7 @@ slowness added load. Each registration was news for every host, and the catalog'
 
 ## Decision
 
-Hosts form a tree of fan-out 16 by the rank of their ids. [Architecture](../docs/architecture.md#control-traffic) describes it.
+Hosts form a tree of fan-out 16 by the rank of their ids. [Architecture](../docs/internals/architecture.md#control-traffic) describes it.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

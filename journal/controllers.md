@@ -2,7 +2,7 @@
 
 A review counted 25 controllers, most of them added after one failure and tested alone. Each was switched off in a scratch
 build, which ran the simulator's scripts, the integration tests in virtual time, or a schedule written for it.
-[architecture.md](../docs/architecture.md#controllers) lists those that remain.
+[architecture.md](../docs/internals/architecture.md#controllers) lists those that remain.
 
 ## Removed
 

@@ -10,7 +10,7 @@
 Other tenants took much of the machine. At an equal wait, the CPU time is equal and the p99 is higher, but three such noisy runs do not
 establish a difference in latency. The additional heap holds [session tables](heap-growth.md#sessions).
 
-The same method, on a quiet machine, before and after [the copy of each frame](bug-damage-that-resembles-a-torn-tail.md) and the
+The same method, on a quiet machine, before and after [the copy of each frame](bugs/damage-that-resembles-a-torn-tail.md) and the
 other fixes between those commits. All runs passed.
 
 | Commit | p50, ms | p99, ms | CPU time, s |

@@ -192,7 +192,7 @@ With 67 workers, `Snapshot` delays `Apply` by 2.7 µs, and takes 10 µs with its
 | `step-down`: 30 groups change leader three times a second | The leader hands over behind its last append. A call that provably was not committed is proposed again to the successor | No failed call; p99 at most twice the calm one | None failed; p99 12.2 ms |
 | `step-down-all`: all 300 do | The same | No failed call; p99 at most 20 ms | None failed; p99 15.7 ms |
 | `kill` | A refused connection starts the elections at once | Gap at most 100 ms | 33 ms |
-| `pause`, `isolate` | Elections start once a majority [suspects](../docs/architecture.md#failure-detection-and-the-choice-of-leaders) the leader | Gap at most 150 ms | 102 ms, with remote clients |
+| `pause`, `isolate` | Elections start once a majority [suspects](../docs/internals/architecture.md#failure-detection-and-the-choice-of-leaders) the leader | Gap at most 150 ms | 102 ms, with remote clients |
 | `rolling-restart` | `Close` hands over every leadership, and lets calls finish | No `Unknown`; gap at most 50 ms; p99 at most three times the calm one | None failed; gap 36 ms; p99 12.4 ms |
 | `slow-disk`, `stalled-disk`, `disk-error` | The leader commits on its followers' copies, and hands over | Gap at most 1.5 ET; afterwards p99 at most twice the calm one | Gap 50 ms; p99 9.4 ms |
 | `wipe`, with 1 GiB in one group | The host pulls snapshots, a few at a time, and its replicas are promoted as they catch up | All vote within 20 s; p99 at most five times the calm one; no election in the rebuild | 4.8 s; p99 21 ms; no election, but the balancer's handovers |

@@ -160,7 +160,7 @@ from separate client processes. The target is a p99 of 8 ms.
 
 ## What limits it
 
-- **On separate machines, message delays.** A forwarded call takes three, and each waits for its sender's [round](../docs/architecture.md#rounds). The tail
+- **On separate machines, message delays.** A forwarded call takes three, and each waits for its sender's [round](../docs/internals/architecture.md#rounds). The tail
   comes from garbage collections and from stalls of the VMs.
 - **At low rates, rounds.** From a few thousand calls a second on, a host runs as many rounds as at full load.
 - **On loopback at 60,000/s, the disk.** A commit takes about 1.4 syncs, and nearly every long wait is inside one.

@@ -65,11 +65,11 @@ These seeds fail at 3c8ef8d, and the last two at 97531ac:
 
 | Seed | Failure | Cause |
 |---|---|---|
-| 200000761 | A restored host repeats an ignored report every 2 ET | An empty host has founded [a catalog that is not finalized](bug-restored-catalog-not-finalized.md) |
-| 230009346 | A snapshot transfer stays suspended | [Its group was destroyed](bug-destroyed-group-keeps-its-transfer.md) |
-| 220036107, and 240018922 of `TestStateMachineSeeds` | An emptied host is refused as lost | The symptom is that of [a repeated declaration](bug-repeated-declaration-excludes-new-directory.md) |
+| 200000761 | A restored host repeats an ignored report every 2 ET | An empty host has founded [a catalog that is not finalized](bugs/restored-catalog-not-finalized.md) |
+| 230009346 | A snapshot transfer stays suspended | [Its group was destroyed](bugs/destroyed-group-keeps-its-transfer.md) |
+| 220036107, and 240018922 of `TestStateMachineSeeds` | An emptied host is refused as lost | The symptom is that of [a repeated declaration](bugs/repeated-declaration-excludes-new-directory.md) |
 | 240011358 and 240023610 of `TestStateMachineSeeds` | A leaving host is never decommissioned | The check was wrong. The host is the destination of a recorded move, which a sole voter without its database can neither begin nor rule out |
-| 240024793 of `TestStateMachineSeeds` | A membership change does not finish without the catalog | The added host knows only [that the group's predecessor was destroyed](bug-successor-cannot-add-former-member.md) |
+| 240024793 of `TestStateMachineSeeds` | A membership change does not finish without the catalog | The added host knows only [that the group's predecessor was destroyed](bugs/successor-cannot-add-former-member.md) |
 | 300022805 | A converged leader refuses a call as overloaded | The check was wrong. A group without a majority held half of 8,000 bytes of memory, and the leader still held the check's previous entry. The check now waits up to 1 ET for its release, in that case only |
 | 1000300013326 | Two lineages of a group commit | The simulated operator rebuilt the catalog on both sides of a partition, and each time named every host as lost. Each side thus gave up the other, which ran with its data: the README's issue of hosts that are only cut off. It still fails at 7ceb638. A second model confirmed this: the seed passes if the operator names no intact host during the faults. The generator is unchanged |
 
@@ -80,9 +80,9 @@ Their seeds were not kept. The first two did not recur in about 150,000 seeds at
 rebuilds and destructions. A script gets the second message from a correct cluster: the caller is paused after the destruction, the id is
 created again, and the check looks at the successor. That may have been the cause. The check is unchanged.
 
-The weighted seeds found [a transfer that outlived its group](bug-destroyed-group-keeps-its-transfer.md), and one open leak. A host ran an
+The weighted seeds found [a transfer that outlived its group](bugs/destroyed-group-keeps-its-transfer.md), and one open leak. A host ran an
 empty, removed replica of a destroyed group. A move of the successor added the host and was cancelled within 2 ms, and the replica still
-ran at the end of the run. It holds no entries. A test shows [the same symptom](bug-empty-replica-keeps-a-stale-record.md).
+ran at the end of the run. It holds no entries. A test shows [the same symptom](bugs/empty-replica-keeps-a-stale-record.md).
 
 Seed 9077 later showed a refusal as overloaded, which was correct. Followers had committed three rounds of the checker's own proposals before the leader
 had stored any, so the group held 2,152 and the host 3,808 of 8,000 bytes. Each round now waits for the leaders' writes, and fails if
@@ -97,7 +97,7 @@ With another `-script-stream`, these scripts failed.
 
 | Script | Failures | Cause | Change |
 |---|---|---|---|
-| `TestControllersLeaveEachOtherAlone` | 5 of 360 streams | [A bug of the balancer](bug-balancing-omits-recovering-hosts.md) | None to the script. All 360 pass |
+| `TestControllersLeaveEachOtherAlone` | 5 of 360 streams | [A bug of the balancer](bugs/balancing-omits-recovering-hosts.md) | None to the script. All 360 pass |
 | `TestF16_OneVotePerTerm` | 1 of 40 | It took a candidate of the catalog for one of its group | It selects the group. All 40 pass |
 | `TestF15_FlowControlReturnsToZero` | 1 of 120 | It expected the snapshot 1 ET after a fault that delays frames by up to 3 ET | The 1 ET begins with the last delayed frame. 200 pass |
 | `TestF26_SlowTransferCompletes` | 1 of 120 | A snapshot that was already being saved replaced the offered one, and the script counted the frames of both | It counts from that replacement |

@@ -9,7 +9,7 @@ kept a deleted group's log for good.
 
 ## Decision
 
-[docs/disk-format.md](../docs/disk-format.md#reserved-space) has the rules: a reserve file, a byte budget for commands,
+[docs/internals/disk-format.md](../docs/internals/disk-format.md#reserved-space) has the rules: a reserve file, a byte budget for commands,
 and a pass that shrinks the log.
 
 | Option | Verdict |

@@ -34,7 +34,7 @@ commit in the ordinary way, and the catalog ignores the snapshot's membership, w
 
 ## Limits
 
-- The old voters are the catalog's hint, which can lag, so the restore [also asks them](bug-restore-misses-unrecorded-voters.md).
+- The old voters are the catalog's hint, which can lag, so the restore [also asks them](bugs/restore-misses-unrecorded-voters.md).
 - A forced destruction of a restore that is still in progress is like that of any running group: its hosts can serve until
   they hear of it.
 - A backup without a snapshot cannot replace a non-empty database of a `PersistentStateMachine`. Only that of a stopped

@@ -5,7 +5,7 @@ The figures are sums of five hosts with 300 groups on six cores, from one run ea
 ## Sessions
 
 The heap of `lorimer.json` rose after fd99a5c from 47 to 70 MiB before the load, and from 63 to 84 MiB after it. Session tables have
-22 MiB. That is a cost of the fix for [late copies](bug-scheduler-late-copy.md): the burst that registers a group's workers takes
+22 MiB. That is a cost of the fix for [late copies](bugs/scheduler-late-copy.md): the burst that registers a group's workers takes
 a large window, and each slot has 56 bytes on each replica. The 65,536 slots bound that at about 3.5 MiB a group, plus the commands' values.
 
 ## The soak

@@ -74,6 +74,6 @@ Seed 7008265 had the same cause. Three other seeds of that run failed:
 
 | Seed | Cause |
 |---|---|
-| 7409459 | [After a restore, a sole voter started without its volume](bug-fill-takes-empty-directory.md) |
-| 7019046 | [A joint membership needed a host that could not vote](bug-rebuild-refused-in-joint-membership.md) |
+| 7409459 | [After a restore, a sole voter started without its volume](bugs/fill-takes-empty-directory.md) |
+| 7019046 | [A joint membership needed a host that could not vote](bugs/rebuild-refused-in-joint-membership.md) |
 | 7103177 | A backlog that included 24 ms without a leader exceeded ET/4, so a call was refused during a graceful handover |

@@ -4,7 +4,7 @@
 
 Two parties change a group's members: callers, and the placement job. `RemoveMember` on a managed group returned nil, and the job made
 that host a voter again. The admin handler pinned the group in the catalog first, or deferred the pin without one. That took
-[several fixes](bug-member-change-undone.md) and still lost: when the catalog returned during the change, when every voter had missed the
+[several fixes](bugs/member-change-undone.md) and still lost: when the catalog returned during the change, when every voter had missed the
 placement, and when the group had requested voters. The library's calls had no protection.
 
 ## Decision
@@ -23,7 +23,7 @@ waits until the record has it. The existing comparison of `PlacementVersion` the
 | An index instead of a position | A recovery can use an index again. Its term is always higher |
 | Refusing changes of managed groups | A host cannot tell without the catalog, and changes must work without it. This is the rule only until the finalization |
 | A change stops a decommission of its group | A late report would stall a decommission that began afterwards. The planner only avoids `RemovedHosts` |
-| `--all-groups` pins the whole cluster first | It pins the other hosts' groups after its own changes instead. Otherwise a failure has to undo pins, which can undo another caller's change. Its wait for moves also [cost groups a voter](bug-removal-of-a-learner-left-two-voters.md) |
+| `--all-groups` pins the whole cluster first | It pins the other hosts' groups after its own changes instead. Otherwise a failure has to undo pins, which can undo another caller's change. Its wait for moves also [cost groups a voter](bugs/removal-of-a-learner-left-two-voters.md) |
 
 ## Costs
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each batch is written twice, so that [damage to the last frame](bug-damage-that-resembles-a-torn-tail.md) loses nothing. The
+Each batch is written twice, so that [damage to the last frame](bugs/damage-that-resembles-a-torn-tail.md) loses nothing. The
 planned design writes it once, and needs one more host for a commit. Its draft had been checked only without membership changes,
 snapshots, early commit, overlapping writes and upgrades. [commit.pml](../spec/commit.pml) adds those for a group, and
 [seal.pml](../spec/seal.pml) checks one disk. The design is not built yet.

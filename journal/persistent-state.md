@@ -54,7 +54,7 @@ and the lineage matched, and the index lay within the log. The host was healthy,
 - Greetings carry the id, so a copy of a member's database is resumed. A peer's id from before the host's own move counts as an earlier one.
 - An empty host takes the id of the first host that it meets. With zero, its databases in a drill would have the original's labels.
 
-What remains for a database without [history tags](bug-database-of-a-copy-resumed.md):
+What remains for a database without [history tags](bugs/database-of-a-copy-resumed.md):
 
 - Images that run at the original's addresses without `adopt` draw no id. Nor does any directory before the finalization, because
   the previous release cannot parse the label.

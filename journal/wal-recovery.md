@@ -17,7 +17,7 @@ That leaves the end of the log unprotected. Options for a missing or shortened l
 | Rename files to their segment number | A directory sync on every rotation, and a missing last file is still invisible |
 | **The metadata lists every file and its size** | Chosen. Files are created sparse at full size, so the list changes only when the pool does, and a rotation costs nothing |
 
-If `Write` finds no spare, it extends the current file. A [seal](bug-damage-that-resembles-a-torn-tail.md) reveals a truncation
+If `Write` finds no spare, it extends the current file. A [seal](bugs/damage-that-resembles-a-torn-tail.md) reveals a truncation
 of that extension.
 
 ## Restores over existing files

@@ -40,7 +40,7 @@ func TestDeletionFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 	})
 }
 
-// See journal/bug-deleted-group-keeps-its-pebble-space.md.
+// See journal/bugs/deleted-group-keeps-its-pebble-space.md.
 func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 	knownissue.ExpectFailure(t, "a minute after the deletion", func(t *testing.T) {
 		runInBubble(t, func(t *testing.T) {
@@ -66,7 +66,7 @@ func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 	})
 }
 
-// See journal/bug-deletion-beside-an-open-view.md.
+// See journal/bugs/deletion-beside-an-open-view.md.
 func TestDeletionBesideAnOpenViewFreesItsSpace(t *testing.T) {
 	knownissue.ExpectFailure(t, "a minute after the end of the view", func(t *testing.T) {
 		runInBubble(t, func(t *testing.T) {

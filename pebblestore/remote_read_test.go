@@ -31,7 +31,7 @@ func (q storeQuerier) Query(key []byte) (remote.Value, error) {
 	return remote.Value{Data: value}, err
 }
 
-// See journal/bug-remote-read-of-an-unavailable-store.md.
+// See journal/bugs/remote-read-of-an-unavailable-store.md.
 func TestRemoteReadFailsOverFromAReplicaThatIsDeletedAfterItsBarrier(t *testing.T) {
 	runInBubble(t, checkReadDuringDeletion)
 }

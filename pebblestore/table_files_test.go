@@ -49,7 +49,7 @@ func TestIdleDatabaseRepairsADeletedTable(t *testing.T) {
 	})
 }
 
-// The virtual clock does not advance before the kill. See journal/bug-deleted-pebble-table.md.
+// The virtual clock does not advance before the kill. See journal/bugs/deleted-pebble-table.md.
 func TestKillDirectlyAfterTheDeletionOfATableKeepsTheOtherTables(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		memory := writeSessions(t)
@@ -334,7 +334,7 @@ func TestRepairClosesItsDescriptorOfTheDeletedTable(t *testing.T) {
 	})
 }
 
-// See journal/bug-repaired-table-keeps-its-original.md.
+// See journal/bugs/repaired-table-keeps-its-original.md.
 func TestRepairFreesADeletedTableThatPebbleHasRead(t *testing.T) {
 	knownissue.ExpectFailure(t, "the deleted table has 1 descriptors, expected 0", func(t *testing.T) {
 		runWithRepairedTable(t, func(t *testing.T, _, countAfter int64) {

@@ -1,5 +1,5 @@
 // Command fleet-host is a host process of `termraft fleet` that can keep its state in pebblestore. It is a module of its
-// own, because the root module does not import Pebble. The fleet starts it; see docs/fleet.md.
+// own, because the root module does not import Pebble. The fleet starts it; see docs/internals/fleet.md.
 package main
 
 import (

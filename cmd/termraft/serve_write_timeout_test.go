@@ -69,7 +69,7 @@ func TestSlowHTTPClientGetsTheWholeResponseOfASlowHandler(t *testing.T) {
 	})
 }
 
-// The client passes each block on to a consumer before it reads the next. See journal/bug-slow-backup-consumer.md.
+// The client passes each block on to a consumer before it reads the next. See journal/bugs/slow-backup-consumer.md.
 func TestHTTPClientWithASteadyConsumerStaysConnected(t *testing.T) {
 	knownissue.ExpectFailure(t, "the response ends in block", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // A minority of its Peers does not give an empty host its incarnation, because retired volumes send the same frames. A call
 // that adds the host shows that the cluster is in use. It is not stored, so a retired volume does not repeat it.
-// See journal/bug-retired-sole-voter.md.
+// See journal/bugs/retired-sole-voter.md.
 
 // InviteHost lets host, which a call on this one has just added to a group, take the incarnation without the catalog.
 func (a *Agent) InviteHost(host wire.HostID) {

@@ -10,7 +10,7 @@ import (
 
 // A log is outdated if it is older than a destroyed group with its id, and has another origin. It is either of that group,
 // from before an earlier release's recovery, or the only copy of a group that the catalog has forgotten. So the host keeps
-// it, and halts its replica. See journal/bug-destroyed-group-serves-from-a-kept-replica.md.
+// it, and halts its replica. See journal/bugs/destroyed-group-serves-from-a-kept-replica.md.
 
 var errRecoveryOfOutdatedLog = errors.New("this replica was recovered from a log that is older than a destroyed group with its " +
 	"id, so it does not serve; save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it (Host.DeleteGroup)")

@@ -12,7 +12,7 @@ import (
 // An empty host that is cut off from its cluster can be initialized again, or can join a retired cluster that its Peers
 // name. It finds that out when the hosts of its cluster reach it. Retired hosts do that to the current cluster too, so only
 // a host that was empty in this run stops, and only beside a cluster that is larger or has most of its Peers.
-// See journal/bug-init-on-an-isolated-host.md.
+// See journal/bugs/init-on-an-isolated-host.md.
 
 // recordForeignHost notes that host was refused for its incarnation. The caller holds the mutex.
 func (r *Registry) recordForeignHost(host wire.HostID, incarnation uint64) {

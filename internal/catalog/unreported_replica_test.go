@@ -8,7 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Host 2 has gained the one large group since its report. See journal/bug-moves-underestimate-large-replicas.md.
+// Host 2 has gained the one large group since its report. See journal/bugs/moves-underestimate-large-replicas.md.
 func TestFinishedMoveIsChargedWithTheSizeOfItsGroup(t *testing.T) {
 	knownissue.ExpectFailure(t, "host 2 is charged", func(t *testing.T) {
 		const groupCount, largeBytes = 100, 1 << 30

@@ -3,7 +3,7 @@ package history
 import "time"
 
 // The age from which the library ends a call, and the scheduling delay that it must tolerate, in thousandths of the
-// election timeout. They restate docs/fleet.md and are deliberately not derived from loop.GetCallTimeout: the checker
+// election timeout. They restate docs/internals/fleet.md and are deliberately not derived from loop.GetCallTimeout: the checker
 // imports nothing of the library, so that a change of the library's deadline cannot change which calls are excused.
 const (
 	callTimeoutPerMille      = 1700

@@ -2,7 +2,7 @@ package loop
 
 import "github.com/lorimer-scheduling/termraft/internal/task"
 
-// databaseTag is the loop's knowledge of a database's history tag. See journal/bug-database-of-a-copy-resumed.md.
+// databaseTag is the loop's knowledge of a database's history tag. See journal/bugs/database-of-a-copy-resumed.md.
 type databaseTag struct {
 	// isMissing says that the database has no tag, although wire.HardState.DatabaseTagged is set.
 	isMissing bool

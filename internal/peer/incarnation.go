@@ -67,7 +67,7 @@ func (t *Table) SetConfiguredPeers(hosts []wire.HostID) { t.configuredPeers = ho
 
 // ConsiderIncarnation handles the evidence that a group of the cluster of p has a quorum, and isCatalog says that this is
 // the catalog. A retired cluster can have one too, so the configured peers decide whether the host joins it.
-// See journal/bug-retired-sole-voter.md.
+// See journal/bugs/retired-sole-voter.md.
 func (t *Table) ConsiderIncarnation(p *Peer, isCatalog bool) {
 	if t.GetIncarnation() == 0 {
 		evidence := p.getJoinEvidence()

@@ -123,7 +123,7 @@ func (w *world) checkSurvivingEntries(l *lineageRecord, keptCount uint64, report
 }
 
 // isRecoveryRejectedAsMoved reports whether the promoted replica of g has missed a membership, and has halted with its data.
-// See journal/bug-recovery-after-a-move-to-lost-hosts.md.
+// See journal/bugs/recovery-after-a-move-to-lost-hosts.md.
 func (w *world) isRecoveryRejectedAsMoved(g *groupRecord) bool {
 	protocol, first := w.hosts[g.membership.Voters[0].Host-1].getRaft(g), g.lineageRecord
 	for p := first.recovery.predecessor; p.recovery.predecessor != nil && !p.hasServedSinceRecovery(); p = p.recovery.predecessor {

@@ -1,5 +1,5 @@
 // Package snapshot stores the snapshot payloads that are too large for the write-ahead log, one file each.
-// docs/disk-format.md describes the files.
+// docs/internals/disk-format.md describes the files.
 //
 // The package starts no goroutine. Calls that concern different files may run concurrently.
 package snapshot

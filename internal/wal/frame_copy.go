@@ -16,7 +16,7 @@ import (
 
 // After a power loss, a damaged last frame without a durable seal looks like a torn one. Syncing the seal would double the
 // latency of a write, so a copy of the frame goes to a second file instead, concurrently with the frame. Recovery takes the
-// invalid last frames from their copies, which is correct for a torn frame too. See journal/bug-damage-that-resembles-a-torn-tail.md.
+// invalid last frames from their copies, which is correct for a torn frame too. See journal/bugs/damage-that-resembles-a-torn-tail.md.
 const (
 	copyFileName = "frame-copies"
 	// A frame above maxCopyBytes syncs its seal instead, so that large entries are written once.

@@ -1,4 +1,4 @@
-// Package wal is the write-ahead log that all groups of a host share. docs/disk-format.md describes its files.
+// Package wal is the write-ahead log that all groups of a host share. docs/internals/disk-format.md describes its files.
 //
 // The package is passive and deterministic: it starts a goroutine only through Options.RunConcurrently, reads no clock
 // and draws randomness only from Options.Random.

@@ -11,7 +11,7 @@ import (
 )
 
 // After a loss, the files that the log no longer uses may hold the last copy of committed entries. They are renamed, and the
-// manifest names their groups. See journal/bug-start-deletes-the-quarantine.md.
+// manifest names their groups. See journal/bugs/start-deletes-the-quarantine.md.
 const quarantinePrefix = "quarantined-"
 
 // disposeOfUnlistedFiles deletes the segment files that the metadata does not list. After a loss it quarantines them

@@ -9,7 +9,7 @@ import (
 
 // Recovery does not combine a group's entries across damage, which may hide a truncation. But a sole voter never truncates its
 // log, and no peer may have its entries. So a second replay omits only the unreadable records, and a sole voter takes its log
-// from that. The loss is reported either way. See journal/bug-restart-before-a-repair-has-ended.md.
+// from that. The loss is reported either way. See journal/bugs/restart-before-a-repair-has-ended.md.
 
 // logEnd describes a group's log just before unreadable records.
 type logEnd struct{ lastIndex, commitIndex uint64 }

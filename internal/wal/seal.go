@@ -11,7 +11,7 @@ import (
 )
 
 // A seal states that a frame was durable. It is written between the frame's sync and its acknowledgement, so recovery can
-// tell damage to the last frame from a torn write. See journal/bug-damage-that-resembles-a-torn-tail.md.
+// tell damage to the last frame from a torn write. See journal/bugs/damage-that-resembles-a-torn-tail.md.
 const (
 	sealName  = "seal"
 	sealBytes = sealBodyBytes + 4

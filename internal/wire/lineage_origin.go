@@ -1,7 +1,7 @@
 package wire
 
 // originMask selects the 20 random bits of a lineage that a recovery and a restore keep. The 27 below them are drawn
-// again, and separate two recoveries of one lineage. See journal/bug-lineages-related-by-chance.md.
+// again, and separate two recoveries of one lineage. See journal/bugs/lineages-related-by-chance.md.
 const originMask uint64 = 1<<LineageCounterShift - 1<<(LineageCounterShift-20)
 
 // InheritOrigin returns lineage with the origin of source.

@@ -1,7 +1,7 @@
 package wire
 
 // This file lists the tagged fields of each type. A new field is one more call, after the existing ones, with the next
-// number of its type. docs/wire-format.md says when a host may set it.
+// number of its type. docs/internals/wire-format.md says when a host may set it.
 
 func (s *HardState) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Required(1), &s.Retention)

@@ -30,7 +30,7 @@ func captureImage(directory string) (diskfault.Image, error) {
 	return image, image.CaptureFiles()
 }
 
-// blockBytes is the alignment of the log's frames; see docs/disk-format.md.
+// blockBytes is the alignment of the log's frames; see docs/internals/disk-format.md.
 const blockBytes = 4096
 
 func overwriteBytes(path string, data []byte, offset int) error {

@@ -75,7 +75,7 @@ func TestDatabaseIsResumedAfterARecoveryThatKeptNoOrigin(t *testing.T) {
 	})
 }
 
-// See journal/bug-own-database-refused-after-two-recoveries.md.
+// See journal/bugs/own-database-refused-after-two-recoveries.md.
 func TestDatabaseIsResumedAfterRecoveriesByTwoReleases(t *testing.T) {
 	knownissue.ExpectFailure(t, "keep the database, which may be the only copy", func(t *testing.T) {
 		runDatabaseDeployment(t, func(c *databaseDeployment) {

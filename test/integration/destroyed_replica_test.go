@@ -45,7 +45,7 @@ func TestOutdatedMemberLeavesNoEmptyReplicaOnAnotherHost(t *testing.T) {
 }
 
 // Host 7 is partitioned while the successor is created, grows to every host and shrinks again. See
-// journal/bug-empty-replica-keeps-a-stale-record.md.
+// journal/bugs/empty-replica-keeps-a-stale-record.md.
 func TestEmptyReplicaOfADestroyedGroupStopsAfterItsSuccessorIsPlaced(t *testing.T) {
 	runEmptyDeployment(t, 8, func(c *directoryCluster) {
 		c.usesCallback = true

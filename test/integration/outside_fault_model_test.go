@@ -36,7 +36,7 @@ func (c *directoryCluster) expectHaltOfOneSide(witness, other hostID) {
 	expectError(c.T, errors.Join(witnessErr, otherErr), termraft.ErrHalted)
 }
 
-// Hosts 2 and 3 store the same bytes as after a crash at the time of the image. See journal/bug-unwitnessed-rollback.md.
+// Hosts 2 and 3 store the same bytes as after a crash at the time of the image. See journal/bugs/unwitnessed-rollback.md.
 func TestRollbackHaltsOneSideAndDeletesNothingWhenItsWitnessReturns(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.stopHosts(2)
@@ -84,7 +84,7 @@ func TestRollbackToAnEnrolledReplicaHaltsOneSideAndDeletesNothing(t *testing.T) 
 	})
 }
 
-// The host observes exactly what the first host of a new cluster does. See journal/bug-init-on-an-isolated-host.md.
+// The host observes exactly what the first host of a new cluster does. See journal/bugs/init-on-an-isolated-host.md.
 func TestEmptiedHostThatWasInitializedAgainHaltsWhenItsClusterReachesIt(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 		c.wipeHosts(1)

@@ -7,7 +7,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// See journal/bug-recovery-after-a-move-to-lost-hosts.md.
+// See journal/bugs/recovery-after-a-move-to-lost-hosts.md.
 func TestRecoveredGroupServesAfterAMoveToHostsThatAreLost(t *testing.T) {
 	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
 		runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4}}, func(c *directoryCluster) {
@@ -34,7 +34,7 @@ func TestRecoveredGroupServesAfterAMoveToHostsThatAreLost(t *testing.T) {
 	})
 }
 
-// See journal/bug-recovery-fences-replacement-disks.md.
+// See journal/bugs/recovery-fences-replacement-disks.md.
 func TestRecoveryKeepsTheVotesOfStoppedReplacementDisks(t *testing.T) {
 	knownissue.ExpectFailure(t, "waiting until the group has a leader", func(t *testing.T) {
 		runRecoveryBesideReplacementDisks(t, func(c *directoryCluster) {

@@ -11,7 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
-// The silent voter may have committed with an earlier restore of another. See journal/bug-restore-waits-for-every-voter.md.
+// The silent voter may have committed with an earlier restore of another. See journal/bugs/restore-waits-for-every-voter.md.
 func TestRestoredMajorityServesWithoutItsThirdVoter(t *testing.T) {
 	knownissue.ExpectFailure(t, "start hosts [3]", func(t *testing.T) {
 		runRecoveryTest(t, 3, 1, func(original *directoryCluster) {
@@ -129,7 +129,7 @@ func TestRepeatedRestoreWaitsForTheCurrentDirectoryOfAnEarlierWitness(t *testing
 	})
 }
 
-// The copy may be outdated, as in the previous test. See journal/bug-restore-waits-for-every-voter.md.
+// The copy may be outdated, as in the previous test. See journal/bugs/restore-waits-for-every-voter.md.
 func TestRestoredMajorityServesBesideACopiedVoter(t *testing.T) {
 	knownissue.ExpectFailure(t, "start hosts [3]", func(t *testing.T) {
 		runWithCopiedWitness(t, func(c *directoryCluster) { c.expectCommands(1, 1, "first") })
@@ -158,7 +158,7 @@ func runWithCopiedWitness(t *testing.T, test func(c *directoryCluster)) {
 	})
 }
 
-// Host 2 may have committed with an earlier restore of host 3. See journal/bug-restore-waits-for-every-voter.md.
+// Host 2 may have committed with an earlier restore of host 3. See journal/bugs/restore-waits-for-every-voter.md.
 func TestRestoredMajorityServesIfOnlyOneHasMetTheThirdVoter(t *testing.T) {
 	knownissue.ExpectFailure(t, "start hosts [2]", func(t *testing.T) {
 		runWithLostWitness(t, func(c *directoryCluster, _ []byte) { c.expectCommands(3, 1, "first") })

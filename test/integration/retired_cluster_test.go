@@ -147,7 +147,7 @@ func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
 	})
 }
 
-// Host 7 sees the same as beside two hosts of a retired cluster. See journal/bug-retired-sole-voter.md.
+// Host 7 sees the same as beside two hosts of a retired cluster. See journal/bugs/retired-sole-voter.md.
 func TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog(t *testing.T) {
 	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
 		c.stopHosts(1, 2, 3, 4, 7)

@@ -30,7 +30,7 @@ func (c *directoryCluster) expectStoppedWithCommands(hosts []hostID, id groupID,
 	c.network.HealAll()
 }
 
-// Both sides commit while they are disconnected. See journal/bug-recovery-beside-cut-off-hosts.md.
+// Both sides commit while they are disconnected. See journal/bugs/recovery-beside-cut-off-hosts.md.
 func TestLostHostsOfARecoveryStopAndKeepTheirDataOnceTheyReachTheSurvivor(t *testing.T) {
 	runVariants(t, map[string]bool{"running": false, "restarted": true}, func(t *testing.T, isRestarted bool) {
 		lostHosts := []hostID{2, 3}

@@ -1,5 +1,5 @@
 // Package scale_test runs clusters of whole hosts in virtual time, and checks that the cost of one host does not grow
-// with the cluster. See docs/testing.md.
+// with the cluster. See docs/internals/testing.md.
 package scale_test
 
 import (

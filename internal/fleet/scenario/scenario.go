@@ -49,7 +49,7 @@ const (
 	ArrivalBurst   Arrival = "burst"
 )
 
-// Scenario describes one run. docs/fleet.md is the reference for its fields.
+// Scenario describes one run. docs/internals/fleet.md is the reference for its fields.
 type Scenario struct {
 	Name               string       `json:"name"`
 	Description        string       `json:"description"`
