@@ -60,7 +60,8 @@ func (c *assignmentCache) recordReply(request *Request, sentCommand []byte, repl
 	if request.Operation == OperationGetTask && reply.Task.State == TaskAssigned {
 		c.recordRead(assignmentKey{request.Group, request.ID, reply.Task.Worker}, reply.Task.Attempt)
 	}
-	if key, command, isFinish := decodeFinish(request.Group, sentCommand); isFinish && command.HasAttempt {
+	key, command, isFinish := decodeFinish(request.Group, sentCommand)
+	if request.Operation == OperationPropose && isFinish && command.HasAttempt {
 		if err := reply.Code.Err(); err == nil || errors.Is(err, ErrTaskNotAssigned) || errors.Is(err, ErrTaskNotFound) {
 			c.recordEnd(key, command.Attempt)
 		}
