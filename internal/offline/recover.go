@@ -168,6 +168,9 @@ func (o *RecoveryOptions) validate(own *Report) error {
 	if slices.Contains(o.LostHosts, 0) {
 		return fmt.Errorf("the lost hosts are %v; host ids must be positive", o.LostHosts)
 	}
+	if err := o.validateSkippedHosts(own.HostID); err != nil {
+		return err
+	}
 	var survivors []wire.HostID
 	for i := range o.Reports {
 		switch report := &o.Reports[i]; {
@@ -189,6 +192,21 @@ func (o *RecoveryOptions) validate(own *Report) error {
 	if !slices.Contains(survivors, own.HostID) {
 		return fmt.Errorf("the reports are of hosts %v; they must include that of this host (%d)",
 			survivors, own.HostID)
+	}
+	return nil
+}
+
+// validateSkippedHosts accepts an id that the directory does not know, because only the catalog lists all hosts.
+func (o *RecoveryOptions) validateSkippedHosts(ownID wire.HostID) error {
+	for _, host := range o.SkippedHosts {
+		switch {
+		case host == 0:
+			return fmt.Errorf("the skipped hosts are %v; host ids must be positive", o.SkippedHosts)
+		case host == ownID:
+			return fmt.Errorf("host %d is both this survivor and one of the skipped hosts %v", host, o.SkippedHosts)
+		case slices.Contains(o.LostHosts, host):
+			return fmt.Errorf("host %d is both lost, which gives up its votes, and skipped, which keeps them; name it once", host)
+		}
 	}
 	return nil
 }

@@ -306,6 +306,24 @@ func TestRecoverRefusesInconsistentInput(t *testing.T) {
 	})
 }
 
+func TestRecoverRefusesToSkipItsOwnHostOrALostOne(t *testing.T) {
+	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
+		c.stopHosts(c.hostIDs...)
+		files := c.readFiles(c.getDataDir(1))
+		for skippedHost, expected := range map[hostID]string{
+			0: "host ids must be positive",
+			1: "host 1 is both this survivor and one of the skipped hosts",
+			2: "host 2 is both lost, which gives up its votes, and skipped",
+		} {
+			_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
+				DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: listHosts(2, 3), SkippedHosts: []hostID{skippedHost}, TrustClock: true,
+			})
+			c.expectErrorText(err, expected)
+		}
+		expectTrue(c.T, maps.Equal(files, c.readFiles(c.getDataDir(1))), "a refused recovery changed a file")
+	})
+}
+
 // runWithCrashes calls run on clones of disk, which fail from each filesystem operation in turn and then lose power.
 // It passes each resulting disk to check, and ends after the first run that has met no failure.
 func runWithCrashes(disk *vfs.Memory, run func(vfs.FS) error, check func(crashed *vfs.Memory, runErr error)) {
