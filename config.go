@@ -11,7 +11,9 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
@@ -239,6 +241,10 @@ func (c *Config) validateMetadata() error {
 	if size > maxMetadataBytes || !isText {
 		return fmt.Errorf("Config.Zone and Config.Metadata have %d bytes; they must be at most %d bytes of UTF-8",
 			size, maxMetadataBytes)
+	}
+	// An environment file has no trailing comments, so one would silently make this host a zone of its own.
+	if c.Zone != strings.TrimSpace(c.Zone) || strings.ContainsFunc(c.Zone, func(r rune) bool { return r == '#' || unicode.IsControl(r) }) {
+		return fmt.Errorf(`Config.Zone is %q; it must have no "#", no control character, and no space at either end`, c.Zone)
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -28,9 +26,7 @@ func ReadFaultTimes(path string) (times []FaultTime, err error) {
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&times); err != nil {
+	if err := input.DecodeJSON(data, &times); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return times, nil

@@ -60,6 +60,8 @@ func TestOpenNamesTheInvalidFieldAndValue(t *testing.T) {
 		`Config.AdvertiseAddr: address "no port"`: func(c *config) { c.AdvertiseAddr = "no port" },
 		`Config.AdvertiseAddr: address "a.invali`: func(c *config) { c.AdvertiseAddr = "a.invalid:1" },
 		`Config.AdvertiseAddr is "127.0.0.1:0"`:   func(c *config) { c.AdvertiseAddr = "127.0.0.1:0" },
+		`Config.Zone is "west  # rack 4"`:         func(c *config) { c.Zone = "west  # rack 4" },
+		`Config.Zone is "west\r"`:                 func(c *config) { c.Zone = "west\r" },
 		"Config.Metadata have 4097 bytes":         func(c *config) { c.Zone = strings.Repeat("z", 4097) },
 		"4096 bytes of UTF-8":                     func(c *config) { c.Metadata = map[string]string{"key": "\xff"} },
 	} {
