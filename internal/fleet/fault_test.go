@@ -65,6 +65,17 @@ var faultCases = []faultCase{{
 	fields: `"faults": [{"at_s": 0.5, "kind": "flaky", "hosts": [0, 1], "duration_s": 2, "delay_ms": 100,
 		"loss": 0.05}]`,
 }, {
+	name: "lossy links without retries", minLatencyMs: 200,
+	fields: `"load": "embedded", "disable_retries": true,
+		"faults": [{"at_s": 0.5, "kind": "lossy_link", "hosts": [0, 1], "duration_s": 1, "loss": 0.9},
+		{"at_s": 0.5, "kind": "lossy_link", "hosts": [0, 2], "duration_s": 1, "loss": 0.9}]`,
+}, {
+	name: "cpu quota", minLatencyMs: 80,
+	fields: `"faults": [{"at_s": 0.5, "kind": "cpu_quota", "hosts": [0, 1], "duration_s": 2, "run_share": 0.1}]`,
+}, {
+	name: "disk full", minLatencyMs: 500,
+	fields: `"faults": [{"at_s": 0.5, "kind": "disk_full", "hosts": [0, 1], "duration_s": 1}]`,
+}, {
 	name: "disk error", minLatencyMs: 500,
 	fields: `"faults": [{"at_s": 0.5, "kind": "disk_error", "hosts": [0, 1], "duration_s": 1}]`,
 }, {

@@ -106,7 +106,7 @@ func getOutageKind(fault *scenario.Fault) (history.OutageKind, bool) {
 		return history.OutageDiskLoss, true
 	case scenario.Kill, scenario.PowerLoss, scenario.RollingRestart, scenario.HostLoss, scenario.ZoneLoss:
 		return history.OutageDown, true
-	case scenario.Isolate, scenario.Partition, scenario.OneWay, scenario.Bridge, scenario.Flaky:
+	case scenario.Isolate, scenario.Partition, scenario.OneWay, scenario.Bridge, scenario.Flaky, scenario.LossyLink:
 		// A fault in a real network also separates the hosts from the clients.
 		return history.OutageDown, fault.IsExternal
 	default:

@@ -2,6 +2,7 @@
 package inject
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -9,9 +10,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// WrapFS applies the slow_disk and disk_error faults of host to inner. Without such faults it returns inner. clock
+// WrapFS applies the slow_disk, disk_error and disk_full faults of host to inner. Without such faults it returns inner. clock
 // returns the time relative to time 0.
 func WrapFS(inner vfs.FS, s *scenario.Scenario, host int, clock func() time.Duration) vfs.FS {
+	if faults := s.SelectFaults(host, scenario.DiskFull); len(faults) > 0 {
+		inner = newFullVolume(inner, func() bool { return isAnyActive(faults, clock()) })
+	}
 	if len(s.SelectFaults(host, scenario.SlowDisk, scenario.DiskError)) == 0 {
 		return inner
 	}
@@ -21,13 +25,41 @@ func WrapFS(inner vfs.FS, s *scenario.Scenario, host int, clock func() time.Dura
 		if isSync {
 			delaySync()
 		}
-		for _, fault := range diskErrors {
-			if _, isActive := fault.FindWindow(clock()); isActive && (isSync || operation == vfs.OperationWrite) {
-				return syscall.EIO
-			}
+		if (isSync || operation == vfs.OperationWrite) && isAnyActive(diskErrors, clock()) {
+			return syscall.EIO
 		}
 		return nil
 	})
+}
+
+func isAnyActive(faults []*scenario.Fault, now time.Duration) bool {
+	return slices.ContainsFunc(faults, func(fault *scenario.Fault) bool {
+		_, isActive := fault.FindWindow(now)
+		return isActive
+	})
+}
+
+// fullVolume has no free space and refuses every write while isFull returns true, as a copy-on-write filesystem does.
+type fullVolume struct {
+	vfs.FS
+	isFull func() bool
+}
+
+func newFullVolume(inner vfs.FS, isFull func() bool) fullVolume {
+	return fullVolume{isFull: isFull, FS: vfs.WithFaults(inner, func(operation vfs.Operation, _ string) error {
+		if operation == vfs.OperationWrite && isFull() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+}
+
+func (v fullVolume) MeasureSpace(path string) (vfs.Space, error) {
+	space, err := vfs.MeasureSpace(v.FS, path)
+	if v.isFull() {
+		space.FreeBytes = 0
+	}
+	return space, err
 }
 
 // NewSyncDelay returns a function that waits as the slow_disk faults of host require of one sync.

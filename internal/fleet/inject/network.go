@@ -31,7 +31,7 @@ func (l *link) transmitSegment(now time.Duration) (delay time.Duration, isLost b
 	for _, fault := range l.faults {
 		if _, isActive := fault.FindWindow(now); isActive {
 			delay += fault.Delay.Duration()
-			isLost = isLost || fault.Kind != scenario.Flaky || l.random.Float64() < fault.Loss
+			isLost = isLost || !fault.HasRandomLoss() || l.random.Float64() < fault.Loss
 		}
 	}
 	return delay, isLost

@@ -66,10 +66,10 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	if err := h.openStateStore(); err != nil {
 		return nil, err
 	}
-	// A host that restarts during a disk_error fault cannot open its directory until the fault ends.
-	hasDiskErrors := len(n.Scenario.SelectFaults(n.Host, scenario.DiskError)) > 0
+	// A host that restarts during a disk_error or disk_full fault cannot open its directory until the fault ends.
+	hasDiskErrors := len(n.Scenario.SelectFaults(n.Host, scenario.DiskError, scenario.DiskFull)) > 0
 	err = h.openLibrary(config)
-	for hasDiskErrors && errors.Is(err, syscall.EIO) && sleepFor(ctx, pollInterval) {
+	for hasDiskErrors && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)) && sleepFor(ctx, pollInterval) {
 		err = h.openLibrary(config)
 	}
 	if err != nil {

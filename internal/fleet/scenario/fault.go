@@ -21,6 +21,9 @@ const (
 	OneWay         Kind = "one_way"
 	Bridge         Kind = "bridge"
 	Flaky          Kind = "flaky"
+	LossyLink      Kind = "lossy_link"
+	CPUQuota       Kind = "cpu_quota"
+	DiskFull       Kind = "disk_full"
 	SlowDisk       Kind = "slow_disk"
 	DiskError      Kind = "disk_error"
 	RollingRestart Kind = "rolling_restart"
@@ -36,7 +39,7 @@ const (
 
 // Kinds lists every fault kind.
 var Kinds = []Kind{
-	Kill, Wipe, PowerLoss, Rollback, Pause, Isolate, Partition, OneWay, Bridge, Flaky, SlowDisk, DiskError,
+	Kill, Wipe, PowerLoss, Rollback, Pause, Isolate, Partition, OneWay, Bridge, Flaky, LossyLink, CPUQuota, SlowDisk, DiskError, DiskFull,
 	RollingRestart, StepDown, StuckJob, SlowApply, ReplaceMember, AddHosts, Decommission, HostLoss, ZoneLoss,
 }
 
@@ -62,6 +65,7 @@ type Fault struct {
 	Until       Seconds      `json:"until_s,omitzero"`
 	Delay       Milliseconds `json:"delay_ms,omitzero"`
 	Loss        float64      `json:"loss,omitzero"`
+	RunShare    float64      `json:"run_share,omitzero"`
 	PerSecond   float64      `json:"per_second,omitzero"`
 	Groups      int          `json:"groups,omitzero"`
 	Restore     RestoreMode  `json:"restore,omitzero"`
@@ -107,6 +111,9 @@ func (f *Fault) IsPermanent() bool {
 	return f.Kind == ReplaceMember || f.Kind == AddHosts || f.Kind == Decommission || f.Kind == HostLoss
 }
 
+// HasRandomLoss reports whether the fault loses the fraction Loss of the packets on its links, instead of all.
+func (f *Fault) HasRandomLoss() bool { return f.Kind == Flaky || f.Kind == LossyLink }
+
 // AffectsHost reports whether the fault lists host. A fault without hosts affects all of them.
 func (f *Fault) AffectsHost(host int) bool {
 	return len(f.Hosts) == 0 || slices.Contains(f.Hosts, host)
@@ -126,6 +133,8 @@ func (f *Fault) AffectsLink(from, to int) bool {
 		return f.AffectsHost(from)
 	case Bridge:
 		return f.AffectsHost(from) && f.AffectsHost(to)
+	case LossyLink:
+		return from == f.Hosts[0] && to == f.Hosts[1]
 	default:
 		return false
 	}

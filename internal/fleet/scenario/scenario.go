@@ -4,8 +4,6 @@
 package scenario
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -60,6 +58,7 @@ type Scenario struct {
 	Workers            int          `json:"workers"`
 	ElectionTimeout    Milliseconds `json:"election_timeout_ms"`
 	Load               LoadMode     `json:"load"`
+	DisablesRetries    bool         `json:"disable_retries,omitzero"`
 	ConnectsGradually  bool         `json:"connect_gradually,omitzero"`
 	ConnectsBeforeLoad bool         `json:"connect_before_load,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
@@ -125,9 +124,7 @@ func ReadFile(path string) (*Scenario, error) {
 // Parse decodes a scenario, applies the defaults and validates it. A user's text needs the checks of [ReadFile].
 func Parse(data []byte) (*Scenario, error) {
 	scenario := newScenario()
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(scenario); err != nil {
+	if err := input.DecodeJSON(data, scenario); err != nil {
 		return nil, fmt.Errorf("decode scenario: %w", err)
 	}
 	scenario.applyDefaults()

@@ -25,6 +25,9 @@ const (
 	Restart
 )
 
+// quotaPeriod is the default period of a CPU quota in Linux.
+const quotaPeriod = 100 * time.Millisecond
+
 // Event is one step of a host's process schedule.
 type Event struct {
 	At     time.Duration
@@ -53,6 +56,11 @@ func (s *Scenario) ListEvents(host int) []Event {
 			events = append(events, Event{window.Start, Start, window})
 		case Pause:
 			events = append(events, Event{window.Start, Suspend, window}, Event{window.End, Resume, window})
+		case CPUQuota:
+			runTime := time.Duration(fault.RunShare * float64(quotaPeriod))
+			for start := window.Start; start+quotaPeriod <= window.End; start += quotaPeriod {
+				events = append(events, Event{start + runTime, Suspend, window}, Event{start + quotaPeriod, Resume, window})
+			}
 		case RollingRestart:
 			position, count := host, s.Hosts
 			if len(fault.Hosts) > 0 {

@@ -15,6 +15,7 @@ const (
 	maxRate         = 100_000_000
 	maxSeconds      = 7 * 24 * 3600
 	maxLeaseSeconds = 3600
+	maxQuotaSeconds = 3600
 	maxOccurrences  = 100_000
 	maxWindows      = 1_000_000 // the occurrences of all faults together
 	maxBallastBytes = 3 << 29   // a group of the scheduler stores at most 2 GiB
@@ -60,6 +61,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "workers", s.Workers, 0, maxWorkers)
 	requireRange(v, "election_timeout_ms", s.ElectionTimeout, 50, 60_000)
 	requireOneOf(v, "load", s.Load, LoadClient, LoadEmbedded, LoadWorkers)
+	v.require(!s.DisablesRetries || s.Load == LoadEmbedded, "disable_retries", true, `needs the load "embedded"`)
 	v.require(!s.ConnectsGradually || s.Load == LoadWorkers, "connect_gradually", true, `needs the load "workers"`)
 	v.require(!s.ConnectsBeforeLoad || s.Load == LoadWorkers && !s.ConnectsGradually, "connect_before_load", true,
 		`needs the load "workers", without connect_gradually`)
@@ -187,6 +189,13 @@ func (f *Fault) validateParameters(v *validator, scenario *Scenario) {
 		v.require(len(f.Hosts) < scenario.Hosts, "hosts", f.Hosts, "must leave a host outside the partition")
 	case Flaky:
 		v.require(f.Delay > 0 || f.Loss > 0, "delay_ms", f.Delay, "must be positive when loss is 0")
+	case LossyLink:
+		v.require(len(f.Hosts) == 2 && f.HostStep == 0, "hosts", f.Hosts, "must list exactly the sender and the receiver")
+		v.require(f.Loss > 0, "loss", f.Loss, "must be positive")
+	case CPUQuota:
+		requireRange(v, "run_share", f.RunShare, 0.05, 0.95)
+		requireRange(v, "duration_s", f.Duration, 0.1, maxQuotaSeconds)
+		v.require(f.RepeatEvery == 0, "repeat_every_s", f.RepeatEvery, "must be 0 for a cpu_quota")
 	case SlowDisk:
 		v.require(f.Delay > 0, "delay_ms", f.Delay, "must be positive")
 	case StepDown:

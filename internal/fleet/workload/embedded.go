@@ -107,7 +107,7 @@ func (s *embeddedSender) fillReply(reply *scheduler.Reply, completion *termraft.
 }
 
 func (s *embeddedSender) queueRetry(op *operation, reply *scheduler.Reply, now history.Time) bool {
-	if reply.Err == nil || now.Sub(op.intended) > s.driver.scenario.GetRetryTimeout() ||
+	if reply.Err == nil || s.driver.scenario.DisablesRetries || now.Sub(op.intended) > s.driver.scenario.GetRetryTimeout() ||
 		errors.Is(reply.Err, termraft.ErrClosed) || errors.Is(reply.Err, termraft.ErrTooLarge) {
 		return false
 	}
