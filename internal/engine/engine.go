@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
+	"github.com/lorimer-scheduling/termraft/internal/cpuload"
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -47,6 +49,7 @@ type Engine struct {
 	inbox     inbox
 	backlog   backlog
 	round     round
+	cpuMeter  cpuload.Meter
 	watchdog  *deadline.Watchdog
 	writes    chan loop.Write
 	notices   chan loop.LogRecord
@@ -106,6 +109,8 @@ func (e *Engine) runLoop() {
 	timer := time.AfterFunc(time.Hour, e.inbox.wakeLoop)
 	e.inbox.wakeLoop()
 	defer timer.Stop()
+	var alarm rawio.Alarm
+	defer alarm.Close()
 	var timerDeadline time.Duration
 	for isOpen := true; isOpen; {
 		var input *loop.Input
@@ -115,10 +120,13 @@ func (e *Engine) runLoop() {
 		e.runPass(now, input)
 		end := e.GetTime()
 		e.Stats.BusyNanoseconds.Add(uint64(end - now))
-		if deadline := e.round.limitDeadline(e.loop.GetDeadline()); deadline != timerDeadline || deadline <= now {
+		loopDeadline := e.loop.GetDeadline()
+		if deadline := e.round.limitDeadline(loopDeadline); deadline != timerDeadline || deadline <= now {
 			timerDeadline = deadline
 			if deadline > end {
-				timer.Reset(deadline - end)
+				if timer.Reset(deadline - end); deadline < loopDeadline {
+					alarm.SetDelay(deadline - end)
+				}
 			} else {
 				// Under testing/synctest a timer that is already due runs inline, which can crash Go's race detector.
 				e.inbox.wakeLoop()
@@ -133,8 +141,10 @@ func (e *Engine) runPass(now time.Duration, input *loop.Input) {
 	if input.Holds.Frames {
 		return
 	}
-	if e.round.finishSend(demand); e.round.phase == phaseIdle {
-		e.inbox.endHold(input.Holds.Write)
+	if e.round.finishSend(demand, e.cpuMeter.GetSpareCores); e.round.isHolding {
+		e.inbox.beginHold()
+	} else {
+		e.inbox.endHold()
 	}
 }
 
@@ -152,8 +162,8 @@ func (e *Engine) runSteps(now time.Duration, input *loop.Input) loop.Demand {
 	for {
 		part := takeStepInput(&remaining)
 		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
-		part.Holds, part.DisableEarlyCommit = input.Holds, e.round.disablesEarlyCommit()
-		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.isTimed()
+		part.Holds, part.DisableEarlyCommit = input.Holds, e.round.disablesEarlyCommit
+		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.interval > 0
 		output := e.loop.Step(now, &part)
 		if e.dispatch(output); isLast {
 			return output.Demand
@@ -188,8 +198,7 @@ func (e *Engine) dispatch(output *loop.Output) {
 	}
 	// Go runs the goroutine that was woken last first. That should be a sender, and not the apply worker, which wakes callers.
 	e.config.EnqueueApplies(output.Applies)
-	if output.Write.Batch != nil {
-		e.round.recordWrite()
+	if e.round.recordOutput(output); output.Write.Batch != nil {
 		e.writes <- output.Write // the loop has one write in flight
 	}
 	for _, frame := range output.Frames {

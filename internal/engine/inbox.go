@@ -176,15 +176,23 @@ func (e *Engine) Submit(submission loop.Submission) bool {
 	return true
 }
 
-// endHold makes submissions wake the loop again, including those that have arrived since the last take. If
-// isStepDue is set, it wakes the loop in any case.
-func (b *inbox) endHold(isStepDue bool) {
-	if !b.isHolding && !isStepDue { // only the caller's goroutine writes it
+// beginHold keeps submissions from waking the loop.
+func (b *inbox) beginHold() {
+	if !b.isHolding { // only the caller's goroutine writes it
+		b.mutex.Lock()
+		b.isHolding = true
+		b.mutex.Unlock()
+	}
+}
+
+// endHold makes submissions wake the loop again, including those that have arrived since the last take.
+func (b *inbox) endHold() {
+	if !b.isHolding {
 		return
 	}
 	b.mutex.Lock()
 	b.isHolding = false
-	if isStepDue || len(b.filling.input.Submissions) > 0 {
+	if len(b.filling.input.Submissions) > 0 {
 		b.signalAndUnlock()
 	} else {
 		b.mutex.Unlock()

@@ -43,7 +43,7 @@ func holdFrames(time.Duration, []loop.Event) loop.Holds { return loop.Holds{Fram
 func TestHeldSubmissionsAreReleasedInOrder(t *testing.T) {
 	for name, release := range map[string]func(b *inbox){
 		"the round sends":   (*inbox).wakeLoop,
-		"the round ends":    func(b *inbox) { b.endHold(false) },
+		"the round ends":    (*inbox).endHold,
 		"the engine closes": (*inbox).close,
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { checkRelease(t, release) }) })

@@ -4,41 +4,51 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
 const (
 	microsecond = time.Microsecond
-	noDeadline  = time.Hour
+	noDeadline  = 1e9
 )
 
-// roundStep is one step of the loop, with what the round must decide for it.
+// roundStep is one step of the loop, with what the round must decide for it. Times are in microseconds.
 type roundStep struct {
-	now                         time.Duration
-	hasWriteResult, startsWrite bool
+	now int
+	// writeTime, unless zero, is the duration of a write whose result the step processes.
+	writeTime  int
+	isWriteDue bool
 	// callCount is that of the step's demand, if it sends. Zero says that it has nothing to send.
 	callCount        int
 	expectedHolds    loop.Holds
-	expectedDeadline time.Duration
+	expectedDeadline int
 }
 
-func checkRoundSteps(t *testing.T, roundCost time.Duration, steps []roundStep) {
+func getOneSpareCore(time.Duration) float64 { return 1 }
+
+// checkRoundSteps runs steps on a host whose interval is 2 ms when it is busy.
+func checkRoundSteps(t *testing.T, steps []roundStep) {
 	t.Helper()
 	var r round
 	for i, step := range steps {
 		var events []loop.Event
-		if step.hasWriteResult {
-			events = append(events, loop.WriteResult{})
+		if step.writeTime > 0 {
+			events = append(events, loop.WriteResult{Duration: time.Duration(step.writeTime) * microsecond})
 		}
-		holds := r.planStep(step.now, events)
-		if step.startsWrite {
-			r.recordWrite()
+		holds := r.planStep(time.Duration(step.now)*microsecond, events)
+		output := loop.Output{IsWriteHeld: step.isWriteDue && holds.Write}
+		if step.isWriteDue && !holds.Write {
+			output.Write.Batch = &wal.Batch{}
 		}
-		if !holds.Frames {
-			r.finishSend(loop.Demand{CallCount: step.callCount, RoundCost: roundCost, HasSentData: step.callCount > 0})
+		if r.recordOutput(&output); !holds.Frames {
+			load := hold.Load{CallCount: step.callCount, RoundCost: 2 * time.Millisecond, RoundTrip: time.Millisecond}
+			r.finishSend(loop.Demand{Load: load, HasSentData: step.callCount > 0}, getOneSpareCore)
 		}
-		if deadline := r.limitDeadline(noDeadline); holds != step.expectedHolds || deadline != step.expectedDeadline {
-			t.Fatalf("step %d: holds are %+v and the deadline is %v, expected %+v", i, holds, deadline, step)
+		deadline := int(r.limitDeadline(noDeadline*microsecond) / microsecond)
+		if holds != step.expectedHolds || deadline != step.expectedDeadline {
+			t.Fatalf("step %d: holds are %+v and the deadline is %d, expected %+v", i, holds, deadline, step)
 		}
 	}
 }
@@ -50,60 +60,55 @@ var (
 )
 
 func TestLoneCallIsNeverHeld(t *testing.T) {
-	checkRoundSteps(t, time.Second, []roundStep{
-		{now: 1000 * microsecond, startsWrite: true, callCount: 1, expectedDeadline: noDeadline},
-		{now: 1001 * microsecond, callCount: 1, expectedDeadline: noDeadline},
-		{now: 1002 * microsecond, hasWriteResult: true, startsWrite: true, callCount: 1, expectedDeadline: noDeadline},
+	checkRoundSteps(t, []roundStep{
+		{now: 1000, isWriteDue: true, callCount: 1, expectedDeadline: noDeadline},
+		{now: 1001, callCount: 1, expectedDeadline: noDeadline},
+		{now: 1002, writeTime: 2, isWriteDue: true, callCount: 1, expectedDeadline: noDeadline},
 	})
 }
 
-func TestBusyRoundWritesOnceAndThenSendsOnce(t *testing.T) {
-	checkRoundSteps(t, time.Millisecond, []roundStep{
-		{now: 1000 * microsecond, callCount: 100, expectedDeadline: 3000 * microsecond},
-		{now: 3000 * microsecond, startsWrite: true, expectedHolds: holdsFrames, expectedDeadline: 5000 * microsecond},
-		{now: 3100 * microsecond, expectedHolds: holdsBoth, expectedDeadline: 5000 * microsecond},
-		{
-			now: 3500 * microsecond, hasWriteResult: true, callCount: 100,
-			expectedHolds: holdsWrite, expectedDeadline: 5000 * microsecond,
-		},
-		{now: 4000 * microsecond, expectedHolds: holdsBoth, expectedDeadline: 5000 * microsecond},
-		// A round without work ends the hold, and the next call waits only for another step.
-		{now: 5000 * microsecond, expectedHolds: holdsFrames, expectedDeadline: 5000 * microsecond},
-		{now: 5001 * microsecond, expectedDeadline: noDeadline},
-		{now: 5002 * microsecond, expectedHolds: holdsFrames, expectedDeadline: 5002 * microsecond},
-		{now: 5003 * microsecond, callCount: 1, expectedDeadline: noDeadline},
-		{now: 5004 * microsecond, callCount: 1, expectedDeadline: noDeadline},
+func TestShortWriteSharesItsFramesWithTheCalls(t *testing.T) {
+	checkRoundSteps(t, []roundStep{
+		{now: 10000, callCount: 100, expectedDeadline: 12000},
+		{now: 11900, isWriteDue: true, expectedHolds: holdsFrames, expectedDeadline: 13900},
+		{now: 12100, expectedHolds: holdsBoth, expectedDeadline: 13900},
+		{now: 12400, writeTime: 500, isWriteDue: true, callCount: 100, expectedHolds: holdsWrite, expectedDeadline: 13900},
+		// The timer is late, and the frames still wait for the write that it starts.
+		{now: 14400, isWriteDue: true, expectedHolds: holdsFrames, expectedDeadline: 16400},
+		{now: 14900, writeTime: 500, callCount: 100, expectedHolds: holdsWrite, expectedDeadline: 16900},
+		// A round without work ends the hold, and the next call waits for nothing.
+		{now: 16900, expectedDeadline: noDeadline},
+		{now: 16901, callCount: 1, expectedDeadline: noDeadline},
 	})
 }
 
-func TestSlowWriteHoldsFramesForOneInterval(t *testing.T) {
-	checkRoundSteps(t, time.Millisecond, []roundStep{
-		{now: 1000 * microsecond, startsWrite: true, callCount: 100, expectedDeadline: 3000 * microsecond},
-		{now: 3000 * microsecond, expectedHolds: holdsFrames, expectedDeadline: 5000 * microsecond},
-		{now: 5000 * microsecond, callCount: 100, expectedDeadline: 5000 * microsecond},
-		{now: 5001 * microsecond, expectedHolds: holdsFrames, expectedDeadline: 7001 * microsecond},
-		// The disk does not stay idle until the next round.
-		{now: 6000 * microsecond, hasWriteResult: true, startsWrite: true, callCount: 100, expectedDeadline: 7001 * microsecond},
+func TestSlowWritesHoldNoFramesAndFollowEachOther(t *testing.T) {
+	checkRoundSteps(t, []roundStep{
+		{now: 10000, writeTime: 5000, isWriteDue: true, callCount: 100, expectedDeadline: 12000},
+		{now: 12000, callCount: 100, expectedDeadline: 14000},
+		{now: 14000, callCount: 100, expectedDeadline: 16000},
+		{now: 15000, writeTime: 5000, isWriteDue: true, callCount: 100, expectedDeadline: 17000},
 	})
 }
 
-func TestCheapRoundWaitsOnlyForItsWrite(t *testing.T) {
-	checkRoundSteps(t, 100*microsecond, []roundStep{
-		{now: 1000 * microsecond, startsWrite: true, callCount: 100, expectedDeadline: noDeadline},
-		{now: 1010 * microsecond, expectedHolds: holdsFrames, expectedDeadline: 2010 * microsecond},
-		{now: 1100 * microsecond, hasWriteResult: true, startsWrite: true, callCount: 100, expectedDeadline: noDeadline},
+func TestStalledWriteHoldsFramesForOneInterval(t *testing.T) {
+	checkRoundSteps(t, []roundStep{
+		{now: 10000, writeTime: 100, callCount: 100, expectedDeadline: 12000},
+		{now: 11000, isWriteDue: true, expectedHolds: holdsFrames, expectedDeadline: 13000},
+		{now: 13000, callCount: 100, expectedDeadline: 15000},
+		{now: 15000, callCount: 100, expectedDeadline: 17000},
 	})
 }
 
 func TestOnlyASingleCallAmongNearbyPeersDisablesEarlyCommit(t *testing.T) {
-	for demand, expected := range map[loop.Demand]bool{
+	for load, expected := range map[hold.Load]bool{
 		{CallCount: 1, RoundCost: time.Millisecond}:      true,
 		{CallCount: 2, RoundCost: time.Millisecond}:      false,
 		{CallCount: 1, RoundCost: 10 * time.Millisecond}: false,
 	} {
-		r := round{hasWritten: true}
-		if r.finishSend(demand); r.disablesEarlyCommit() != expected {
-			t.Errorf("after %+v, savesPackets is %t", demand, !expected)
+		var r round
+		if r.finishSend(loop.Demand{Load: load, HasSentData: true}, getOneSpareCore); r.disablesEarlyCommit != expected {
+			t.Errorf("after %+v, disablesEarlyCommit is %t", load, !expected)
 		}
 	}
 }

@@ -33,8 +33,40 @@ const (
 // callCount is the number of calls in flight, with those of the round. roundCost is the least duration of a round, not
 // a mean. queueDelay is that of a QueueMeter.
 func ComputeInterval(callCount int, roundCost, queueDelay time.Duration) time.Duration {
+	return scaleInterval(callCount, min(2*roundCost, MaxInterval), queueDelay)
+}
+
+// Load is what a host has measured about its rounds. CallCount, RoundCost and QueueDelay are those of ComputeInterval.
+type Load struct {
+	CallCount             int
+	RoundCost, QueueDelay time.Duration
+	// RoundTrip is the least one to a majority.
+	RoundTrip time.Duration
+}
+
+const (
+	// minPacketInterval is the interval of a host with one spare core and the cheapest packets.
+	minPacketInterval = 600 * time.Microsecond
+	// minHostInterval is the shortest interval that saves more than its timer costs.
+	minHostInterval = 50 * time.Microsecond
+)
+
+// ComputeHostInterval is ComputeInterval, but shorter where packets are cheap or cores are idle. A round trip bounds
+// the CPU time of its packets, wherever on the machine that is spent, so rounds use a fixed share of spareCores at most.
+// See journal/two-clocks.md.
+func ComputeHostInterval(load Load, spareCores float64) time.Duration {
+	packetInterval := float64(min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)) / max(spareCores, 0.1)
+	longest := min(max(time.Duration(packetInterval), load.QueueDelay), 2*load.RoundCost, MaxInterval)
+	if interval := scaleInterval(load.CallCount, longest, load.QueueDelay); interval >= minHostInterval {
+		return interval
+	}
+	return 0
+}
+
+// scaleInterval returns the part of longest that callCount calls justify, or the interval that queueDelay requires.
+func scaleInterval(callCount int, longest, queueDelay time.Duration) time.Duration {
 	otherCount := min(max(callCount-1, 0), fullCallCount)
-	interval := min(2*roundCost, MaxInterval) * time.Duration(otherCount) / fullCallCount
+	interval := longest * time.Duration(otherCount) / fullCallCount
 	backlogInterval := (queueDelay - usualQueueDelay) * time.Duration(min(otherCount, maxBacklogMultiple))
 	backlogInterval = backlogInterval * time.Duration(min(max(amortizedCallCount-callCount, 0), taperCallCount)) / taperCallCount
 	return max(interval, min(backlogInterval, MaxCongestedInterval))

@@ -26,6 +26,27 @@ func TestIntervalFollowsCallsInFlightAndCost(t *testing.T) {
 	}
 }
 
+func TestHostIntervalFollowsPacketCostAndSpareCores(t *testing.T) {
+	for name, test := range map[string]struct {
+		load       Load
+		spareCores float64
+		expected   time.Duration
+	}{
+		"lone call":                    {Load{1, 2 * millisecond, 0, millisecond}, 0, 0},
+		"cheap packets":                {Load{100, 2 * millisecond, 0, millisecond / 20}, 1, minPacketInterval},
+		"cheap packets, saturated":     {Load{100, 2 * millisecond, 0, millisecond / 20}, 0, MaxInterval},
+		"cheap round, saturated":       {Load{100, millisecond / 4, 0, millisecond / 20}, 0, millisecond / 2},
+		"expensive packets, two cores": {Load{100, 2 * millisecond, 0, 3 * millisecond / 2}, 1, MaxInterval},
+		"distant peers, spare cores":   {Load{100, 30 * millisecond, 0, 30 * millisecond}, 6, millisecond / 2},
+		"queue in spite of idle cores": {Load{100, 2 * millisecond, millisecond, millisecond}, 6, millisecond},
+		"too short for a timer":        {Load{100, 2 * millisecond, 0, millisecond / 20}, 30, 0},
+	} {
+		if actual := ComputeHostInterval(test.load, test.spareCores); actual != test.expected {
+			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
+		}
+	}
+}
+
 func TestIntervalFollowsTheQueueDelay(t *testing.T) {
 	for name, test := range map[string]struct {
 		callCount            int

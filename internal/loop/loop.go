@@ -124,6 +124,8 @@ type Output struct {
 	GroupPeers   []GroupPeer
 	// Demand is set unless the step has held its frames.
 	Demand Demand
+	// IsWriteHeld says that only Holds.Write has kept the step from starting a write.
+	IsWriteHeld bool
 }
 
 // Write is one batch for the write-ahead log.

@@ -3,6 +3,7 @@ package loop
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -16,10 +17,9 @@ type Holds struct {
 	Write bool
 }
 
-// Demand is what a driver needs to choose its Holds. See hold.ComputeInterval.
+// Demand is what a driver needs to choose its Holds.
 type Demand struct {
-	CallCount             int
-	RoundCost, QueueDelay time.Duration
+	hold.Load
 	// HasSentData says that the step has a frame on a data lane.
 	HasSentData bool
 }
@@ -53,15 +53,17 @@ func (l *Loop) holdsData(link *raft.Link) bool {
 	return l.holds.Frames && !hasLargeFrame
 }
 
-// reportDemand sets Output.Demand. It follows finishFrames.
+// reportDemand sets Output.Demand and Output.IsWriteHeld. It follows finishFrames.
 func (l *Loop) reportDemand() {
 	l.output.Demand = Demand{}
+	l.output.IsWriteHeld = l.holds.Write && !l.disk.isWriting && l.isWriteDue()
 	if l.holds.Frames {
 		return
 	}
 	e := &l.environment
 	l.output.Demand.CallCount = e.TakeCallCount()
 	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, maxRoundCost.ToDuration(e.ElectionTimeout))
+	l.output.Demand.RoundTrip = l.monitor.GetSample().BaseRoundTrip
 	l.output.Demand.QueueDelay = l.getQueueDelay()
 	for i := range l.output.Frames {
 		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData

@@ -380,7 +380,7 @@ func (t *Tracker) commitAttempt(a *attempt, position wire.Position) attempt {
 		indexWaiter: indexWaiter{request: a.request, index: position.Index}, dispatch: a.dispatch, committedAt: now,
 		term: a.term,
 	})
-	a.request = nil
+	t.endAttempt(a)
 	if a == &p.attempts.GetItems()[0] {
 		p.attempts.Drop(1) // so that findAttempt finds the next one without a search
 	}

@@ -55,6 +55,9 @@ func (t *Tracker) mayHaveLostAttempts() bool {
 // addAttempt records that call has been appended or forwarded in term.
 func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequence uint64) {
 	size := request.GetSize(call.Data)
+	if firstSequence != 0 {
+		t.host.Environment.ForwardedCount++
+	}
 	t.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, firstSequence: firstSequence, dispatch: dispatch{
 		dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size),
 	}})
@@ -63,9 +66,17 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 // releaseAttempt drops a, which has not committed, and returns its call.
 func (t *Tracker) releaseAttempt(a *attempt) *request.Request {
 	call := a.request
-	a.request = nil
+	t.endAttempt(a)
 	t.proposals.window.Release(int(a.size))
 	return call
+}
+
+// endAttempt marks a as resolved.
+func (t *Tracker) endAttempt(a *attempt) {
+	a.request = nil
+	if a.firstSequence != 0 {
+		t.host.Environment.ForwardedCount--
+	}
 }
 
 // abortOvertaken frees the window of the attempts before committed. A leader appends a host's attempts in order, so one of

@@ -69,6 +69,8 @@ type Environment struct {
 	LeaderCount  int
 	ElectionsWon uint64
 	LeadsCatalog bool
+	// ForwardedCount is the number of this host's forwarded commands that have no outcome yet.
+	ForwardedCount int
 
 	// Links holds every link that is not released, and Outgoing those that have a frame to send.
 	Links, Outgoing []*Link
@@ -102,7 +104,7 @@ func (e *Environment) CountNewCall() { e.newCallCount++ }
 func (e *Environment) TakeCallCount() int {
 	count := max(e.sender.undecidedCount+e.readCount, e.newCallCount) + e.arrivalCount
 	e.arrivalCount, e.newCallCount = 0, 0
-	return count
+	return max(count, e.ForwardedCount)
 }
 
 // GetRoundInterval returns the time between two calls of one replica's Tick.
