@@ -17,7 +17,10 @@ The two changes of the second row were not measured separately. Kernels before 6
 - **Only the recipient can deduplicate.** A restarted leader would reject a repeated forward that its predecessor had appended, and the
   follower would propose it again. So a recipient that does not know the series skips every repeated frame.
 - **Repeating large frames failed.** On a path with too small an MTU, the frame blocked each new connection, and the leader resigned after 30 s
-  instead of under 5. One repetition was enough for that. A write with a large frame now empties the history.
+  instead of under 5. One repetition was enough for that. Emptying the history at each large frame also lost the small frames
+  around it, so a signal now takes the large frame's number.
+- **Waiting for the next frame was wrong.** A lane without a permanent connection kept its unacknowledged frames until then, so a catalog
+  request could arrive long after its timeout. The loss of a connection with such frames now causes one dial, whose failure drops them.
 - **Stalls alone find a lossy link late,** since the shorter timeout prevents most of them: see the third row. `TCP_INFO` now supplies the loss rate too.
 - **A lossy host is no lossy link.** Its peers would relay through each other in a chain, so a relay with a lossy link refuses.
 - **A wrong guess:** version 5 has series 0, which first counted as a known series, so new frames were skipped.

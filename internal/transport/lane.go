@@ -36,7 +36,8 @@ type laneState struct {
 	latestStart    startSignal
 	latestSequence uint64
 
-	// isRedialDue asks for one dial even without a frame, to learn whether the peer is down. No dial precedes dialAt.
+	// isRedialDue asks for one dial even without a frame, to learn whether the peer is down or to retransmit.
+	// No dial precedes dialAt.
 	isRedialDue    bool
 	lostAt, dialAt time.Time
 	// nextSilenceTimeout is that of the last sender, and raised if that was closed as silent.
@@ -150,6 +151,13 @@ func (l *laneState) detachSender(c *connection) {
 		} else {
 			l.isRedialDue = c.isDialed
 		}
+	}
+	switch {
+	case c.isEndAcknowledged.Load(): // the peer has delivered every frame
+	case t.ctx.Err() != nil:
+		l.sent.dropFrames()
+	case l.sent.releaseMemory() > 0: // or these would wait for the lane's next frame, which may come hours later
+		l.isRedialDue = true
 	}
 	l.adoptReceiver()
 	l.peer.updateDials()

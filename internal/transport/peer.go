@@ -48,6 +48,7 @@ func (t *Transport) getPeer(id wire.HostID) *peer {
 		p = &peer{transport: t, id: id, dials: newDialState()}
 		for index := range wire.LaneCount {
 			p.lanes[index].peer, p.lanes[index].index = p, index
+			p.lanes[index].sent.framesDropped = &t.framesDropped
 		}
 		t.peers[id] = p
 	}

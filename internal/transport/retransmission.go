@@ -37,6 +37,7 @@ type sentBatch struct {
 // sendHistory holds the frames of one lane that a connection has taken and the peer has not acknowledged.
 type sendHistory struct {
 	acknowledgedNumber atomic.Uint64
+	framesDropped      *atomic.Uint64 // Transport.framesDropped
 
 	// mutex is taken after Transport.mutex, and before laneState.queueMutex.
 	mutex                   sync.Mutex
@@ -55,22 +56,23 @@ func (h *sendHistory) addBatch(batch *frameQueue, maxBytes int) {
 	if batch.frameCount == 0 || h.version < firstRetransmittingVersion {
 		return
 	}
-	// A large frame that cannot pass would block each new connection, and with it the probe that reveals the loss.
-	if len(batch.largeFrames) > 0 {
-		h.limitSize(0)
-		h.endNumber += batch.frameCount
-		h.firstNumber = h.endNumber
-		return
-	}
 	h.releaseAcknowledged()
-	h.limitSize(max(maxBytes-batch.frameBytes, 0))
-	h.frames.reserve(len(batch.data))
-	h.frames.data = append(h.frames.data, batch.data...)
+	frameBytes := batch.frameBytes
+	for _, frame := range batch.largeFrames {
+		frameBytes -= frame.remainingBytes
+	}
+	h.limitSize(max(maxBytes-frameBytes, 0))
+	h.frames.reserve(len(batch.data) + len(batch.largeFrames)*maxSignalBytes)
+	startBytes, offset := len(h.frames.data), 0
+	// A large frame that cannot pass would block each new connection, and with it the probe that reveals the loss.
+	for _, frame := range batch.largeFrames {
+		h.frames.data = appendSignal(append(h.frames.data, batch.data[offset:frame.offset]...), signalOmittedFrame, nil)
+		offset = frame.offset
+	}
+	h.frames.data = append(h.frames.data, batch.data[offset:]...)
 	h.endNumber += batch.frameCount
-	h.frameBytes += batch.frameBytes
-	h.batches.Push(sentBatch{
-		endNumber: h.endNumber, dataBytes: len(batch.data), frameBytes: batch.frameBytes,
-	})
+	h.frameBytes += frameBytes
+	h.batches.Push(sentBatch{endNumber: h.endNumber, dataBytes: len(h.frames.data) - startBytes, frameBytes: frameBytes})
 }
 
 func (h *sendHistory) releaseAcknowledged() {
@@ -104,7 +106,7 @@ func (h *sendHistory) releaseOldest() {
 func (h *sendHistory) startConnection(version uint64, batch *frameQueue) numbering {
 	h.releaseAcknowledged()
 	if h.retransmissionCount++; h.frameBytes == 0 || version != h.version || h.retransmissionCount > maxRetransmissionCount {
-		h.limitSize(0)
+		h.abandonFrames()
 		h.retransmissionCount = 0
 	}
 	if h.version = version; version < firstRetransmittingVersion {
@@ -125,7 +127,7 @@ func (h *sendHistory) setRecipientBoot(boot uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.recipientBoot != 0 && h.recipientBoot != boot {
-		h.limitSize(0)
+		h.abandonFrames()
 	}
 	h.recipientBoot = boot
 }
@@ -133,6 +135,12 @@ func (h *sendHistory) setRecipientBoot(boot uint64) {
 func (h *sendHistory) dropFrames() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.abandonFrames()
+}
+
+// abandonFrames empties the history, and counts its unacknowledged frames as dropped.
+func (h *sendHistory) abandonFrames() {
+	h.framesDropped.Add(h.endNumber - min(max(h.firstNumber, h.acknowledgedNumber.Load()), h.endNumber))
 	h.limitSize(0)
 }
 

@@ -76,7 +76,7 @@ func TestRestartedPeerReceivesNoFrameThatItsPredecessorMayHaveDelivered(t *testi
 
 func TestSendHistoryIsBoundedAndAllocatesNothing(t *testing.T) {
 	const maxBytes = 1000
-	var history sendHistory
+	history := sendHistory{framesDropped: new(atomic.Uint64)}
 	var batch frameQueue
 	history.startConnection(ProtocolVersion, &batch)
 	batch.addFrame(make([]byte, 100-frameHeaderBytes), Attachment{}, maxBytes)

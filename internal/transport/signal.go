@@ -14,6 +14,7 @@ const (
 	signalEnd             // the sender sends no further frame on this connection
 	signalEndAcknowledged // the sender has delivered every frame before the other side's signalEnd
 	signalFragment        // a part of a large frame
+	signalOmittedFrame    // takes the number of a large frame in a retransmission
 )
 
 // A keepalive holds the number of bytes that its sender has read from the socket, and these flags.
@@ -99,6 +100,12 @@ func (c *connection) handleSignal(payload []byte) error {
 	case signalFragment:
 		if remainingBytes := d.ReadUvarint(); d.Err() == nil && c.isReceiving {
 			return c.handleFragment(remainingBytes, payload[len(payload)-d.Len():])
+		}
+	case signalOmittedFrame:
+		if c.isReceiving && c.assembly == nil {
+			c.countFrame()
+			c.hasUnreportedFrame.Store(true)
+			return nil
 		}
 	case signalEnd:
 		c.isEnding.Store(true)

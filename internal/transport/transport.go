@@ -31,7 +31,7 @@ const (
 // Stats holds counters since New. The byte counts cover frames with their headers, and no handshake or TLS overhead.
 type Stats struct {
 	BytesSent, BytesReceived uint64
-	// FramesDropped counts frames that were never written, or whose write failed.
+	// FramesDropped counts frames that were never written, or were unacknowledged when their retransmission was abandoned.
 	FramesDropped uint64
 	// FramesRetransmitted counts the frames that were repeated on a new connection.
 	FramesRetransmitted uint64

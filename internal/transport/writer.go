@@ -26,7 +26,7 @@ type writer struct {
 func (c *connection) writeFrames() {
 	t := c.lane.peer.transport
 	w := writer{connection: c}
-	defer func() { t.framesDropped.Add(w.batch.frameCount) }()
+	defer func() { t.framesDropped.Add(w.countUnrepeatableFrames()) }()
 	for c.ctx.Err() == nil {
 		hasWritten, err := w.writeBatch()
 		switch {
@@ -46,6 +46,14 @@ func (c *connection) writeFrames() {
 		}
 		<-c.wake
 	}
+}
+
+// countUnrepeatableFrames returns the number of unwritten frames of batch that no later connection will carry.
+func (w *writer) countUnrepeatableFrames() uint64 {
+	if w.version < firstRetransmittingVersion {
+		return w.batch.frameCount
+	}
+	return uint64(len(w.batch.largeFrames))
 }
 
 // handleWriteError leaves a broken connection for the reader to close, since frames may remain to be read.
