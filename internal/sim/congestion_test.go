@@ -68,3 +68,14 @@ func TestLongerRoundAfterOmittedHeartbeatsCausesNoElection(t *testing.T) {
 		s.holds = nil
 	})
 }
+
+// No further batch carries the commit report to the followers, and a congested host postpones it for ET/32.
+func TestCongestedLeaderReportsItsLastCommitBeforeTheNextHeartbeat(t *testing.T) {
+	settings := getCongestedSettings(1)
+	runScript(t, settings, 20, func(s *script) {
+		s.commitFor(3 * electionTimeout)
+		s.waitUntil(electionTimeout/32+3*settings.networkDelay, "both followers have applied the last entry", func() bool {
+			return min(s.getApplied(2), s.getApplied(3)) == s.getLastIndex(1)
+		})
+	})
+}
