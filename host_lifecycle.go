@@ -2,6 +2,8 @@ package termraft
 
 import (
 	"context"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // WaitReady returns once this host has joined its cluster, and every group that lists it as a member runs here, is a
@@ -42,4 +44,7 @@ func (h *Host) Undrain() { h.core.Undrain() }
 // Close hands over every leadership, lets the calls in progress finish, stops all groups and releases the data
 // directory. It returns within about five election timeouts. If a job, a state machine or the disk is stuck, it returns
 // an error, and two of those five last at least a second each. It may be called repeatedly.
-func (h *Host) Close() error { return h.core.Close() }
+func (h *Host) Close() error {
+	defer guard.FlushLogger(h.config.Logger)
+	return h.core.Close()
+}

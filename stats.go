@@ -3,6 +3,7 @@ package termraft
 import (
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -131,6 +132,11 @@ type Stats struct {
 	// LossyLinks is the number of peers whose direct link loses packets or flaps.
 	LossyLinks int
 
+	// LogRecordsPending counts the records that wait in the handler of Config.Logger. LogRecordsDropped counts those that
+	// were dropped because 256 were waiting.
+	LogRecordsPending int
+	LogRecordsDropped uint64
+
 	Certificate CertificateStatus
 }
 
@@ -161,6 +167,8 @@ func (h *Host) Stats() Stats {
 		stats.Impairment = Impairment(*impairment)
 	}
 	stats.SessionValueBytes, stats.SessionValuesEvicted = h.core.SessionValues.GetUsage()
+	logStats := guard.GetLogStats(h.config.Logger)
+	stats.LogRecordsPending, stats.LogRecordsDropped = logStats.PendingCount, logStats.DroppedCount
 	stats.FrozenShare = float64(s.FrozenPermille.Load()) / 1000
 	if err := s.DiskErr.Load(); err != nil {
 		stats.DiskErr = *err

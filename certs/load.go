@@ -4,12 +4,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
@@ -154,7 +154,7 @@ func (r *reloader[T]) getCurrent() *T {
 	r.value, r.isFailing = value, err != nil
 	r.mutex.Unlock()
 	if isNewFailure {
-		slog.Warn("cannot reload TLS files; using their previous contents", "error", err)
+		guard.GetDefaultLogger().Warn("cannot reload TLS files; using their previous contents", "error", err)
 	}
 	return value
 }

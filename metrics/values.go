@@ -86,6 +86,8 @@ func listHostValues(s *hostSample) []value {
 		newGauge("network_unacknowledged_bytes", s.UnacknowledgedBytes, "Size of the frames kept for retransmission."),
 		newGauge("network_lossy_links", s.LossyLinks, "Peers whose direct link loses packets or flaps."),
 		newCounter("network_dropped_frames_total", s.FramesDropped, "Frames that could not be sent to a peer."),
+		newGauge("logger_pending_records", s.LogRecordsPending, "Records that wait in the log handler."),
+		newCounter("logger_dropped_records_total", s.LogRecordsDropped, "Records dropped because the log handler was blocked."),
 	}
 }
 

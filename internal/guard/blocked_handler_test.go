@@ -31,6 +31,9 @@ func TestBlockedHandlerDelaysOneCallAndKeepsFewRecords(t *testing.T) {
 		for range 2 * maxPendingWrites {
 			logger.Info("record")
 		}
+		if stats := GetLogStats(logger); stats != (LogStats{PendingCount: maxPendingWrites, DroppedCount: maxPendingWrites}) {
+			t.Errorf("stats are %+v, expected %d pending and as many dropped records", stats, maxPendingWrites)
+		}
 		close(gated.gate)
 		synctest.Wait()
 		logger.Info("after the recovery")

@@ -12,6 +12,8 @@ const (
 	writeTimeout = 50 * time.Millisecond
 	// maxPendingWrites bounds the records, each with a goroutine, that wait in a handler. Further ones are dropped.
 	maxPendingWrites = 256
+	// flushTimeout bounds FlushLogger.
+	flushTimeout = 250 * time.Millisecond
 )
 
 // WrapLogger returns a logger that adds the stack to the error of a panic, and drops a record if the handler of
@@ -23,14 +25,44 @@ func WrapLogger(logger *slog.Logger) *slog.Logger {
 	return slog.New(handler{logger.Handler(), new(pendingWrites)})
 }
 
+var defaultPendingWrites pendingWrites
+
+// GetDefaultLogger is WrapLogger for the current slog.Default. All its results share one bound on the pending records.
+func GetDefaultLogger() *slog.Logger {
+	return slog.New(handler{slog.Default().Handler(), &defaultPendingWrites})
+}
+
+// FlushLogger waits up to flushTimeout for the pending records of logger, which derives from a result of WrapLogger.
+func FlushLogger(logger *slog.Logger) {
+	for deadline := time.Now().Add(flushTimeout); GetLogStats(logger).PendingCount > 0 && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// LogStats counts the records that wait in a handler now, and all that were dropped because of maxPendingWrites.
+type LogStats struct {
+	PendingCount int
+	DroppedCount uint64
+}
+
+// GetLogStats returns the counts of logger, which are zero unless it derives from a result of WrapLogger.
+func GetLogStats(logger *slog.Logger) LogStats {
+	h, isWrapped := logger.Handler().(handler)
+	if !isWrapped {
+		return LogStats{}
+	}
+	return LogStats{PendingCount: int(min(h.pending.count.Load(), maxPendingWrites)), DroppedCount: h.pending.droppedCount.Load()}
+}
+
 type handler struct {
 	inner   slog.Handler
 	pending *pendingWrites
 }
 
 type pendingWrites struct {
-	count     atomic.Int64
-	isBlocked atomic.Bool
+	count        atomic.Int64
+	droppedCount atomic.Uint64
+	isBlocked    atomic.Bool
 }
 
 func (p *pendingWrites) finishWrite() {
@@ -45,6 +77,7 @@ func (handler) Enabled(context.Context, slog.Level) bool { return true }
 // Handle implements slog.Handler.
 func (h handler) Handle(ctx context.Context, record slog.Record) error {
 	if h.pending.count.Add(1) > maxPendingWrites {
+		h.pending.droppedCount.Add(1)
 		h.pending.finishWrite()
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
@@ -115,7 +116,7 @@ func Limit(
 ) net.Listener {
 	slotCount := min(getReserve(getDescriptorLimit())/reserveShareCount/2+1, maxRefusalCount)
 	limited := &limitedListener{
-		Listener: listener, tier: tier, logger: logger, writeRefusal: writeRefusal,
+		Listener: listener, tier: tier, logger: guard.WrapLogger(logger), writeRefusal: writeRefusal,
 		refusalSlots: semaphore.NewWeighted(int64(slotCount)),
 	}
 	limited.closed, limited.markClosed = context.WithCancel(context.Background())
