@@ -46,3 +46,9 @@ We took 0.6 ms. The price is CPU time that was idle: the six-core hosts used 8.3
 - **The count of calls in flight was really that of the calls since the previous frame.** A follower that sent each forward at once therefore always
   counted one, and never began to hold. The earlier rounds had hidden this. Forwards now count until they have an outcome.
 - The meter first took a virtual clock for a real one whenever the two happened to run at similar speeds, which made tests in virtual time depend on the machine's load.
+
+## The client
+
+A client of `remote` cannot see a host's spare cores, but a host without any answers slowly. Its writes were up to 1.5 ms apart wherever a round trip took
+0.75 ms, and not held at all where it took under 0.5 ms. The interval is now also at most an eighth of the mean duration of a call, so it is unchanged at the 12 ms
+of the two-core VMs. A busy connection holds for as little as 0.2 ms, with the same precise timer.

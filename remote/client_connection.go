@@ -17,10 +17,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
-// maxWriteInterval is half of a host's interval, because a write costs one packet, and a round one for each peer and a
-// sync. See journal/client-hold.md.
-const maxWriteInterval = hold.MaxInterval / 2
-
 // clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
 // requests in one write, and its reader handles all buffered replies under one acquisition of the client's mutex.
 type clientConnection struct {
@@ -48,8 +44,6 @@ type clientConnection struct {
 	// A chunk of a large write, or of a large reply, has been transferred since the monitor's last check.
 	hasWrittenChunk, hasReadChunk atomic.Bool
 	pacer                         hold.Pacer
-	// minRoundTrip is the least time that an attempt has spent outside its library call, or 0.
-	minRoundTrip time.Duration
 }
 
 // isWaiting reports whether the host owes an answer.
@@ -148,6 +142,8 @@ func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error
 
 func (c *Client) writeRequests(ctx context.Context, connection *clientConnection, conn net.Conn) error {
 	var buffer []byte
+	var alarm rawio.Alarm
+	defer alarm.Close()
 	onProgress := func() { connection.hasWrittenChunk.Store(true) }
 	for {
 		select {
@@ -156,21 +152,27 @@ func (c *Client) writeRequests(ctx context.Context, connection *clientConnection
 		case <-connection.wakeWriter:
 		}
 		var err error
-		if buffer, err = flushBuffer(conn, c.takeRequests(connection, buffer), onProgress); err != nil {
+		if buffer, err = flushBuffer(conn, c.takeRequests(connection, buffer, &alarm), onProgress); err != nil {
 			return err
 		}
 	}
 }
 
+// alarmMargin makes an alarm that is set just before a sleep end after it.
+const alarmMargin = 20 * time.Microsecond
+
 // takeRequests waits until the next write of connection is due, and exchanges its sendBuffer for empty. The wait lets
 // requests share a packet and the host's wake-up. A full write gains nothing from it.
-func (c *Client) takeRequests(connection *clientConnection, empty []byte) (requests []byte) {
+func (c *Client) takeRequests(connection *clientConnection, empty []byte, alarm *rawio.Alarm) (requests []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	age := time.Since(connection.openedAt)
-	delay := connection.pacer.GetDelay(age, len(connection.attempts), min(connection.minRoundTrip, maxWriteInterval/2))
+	delay, isPrecise := connection.pacer.GetDelay(age, len(connection.attempts))
 	if delay > 0 && len(connection.sendBuffer) < flushBytes {
 		c.mutex.Unlock()
+		if isPrecise {
+			alarm.SetDelay(delay + alarmMargin)
+		}
 		time.Sleep(delay)
 		c.mutex.Lock()
 		age = time.Since(connection.openedAt)
@@ -216,9 +218,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		}
 		delete(connection.attempts, reply.id)
 		connection.recordAnswer(attempt, &reply.Reply, now)
-		if roundTrip := now.Sub(attempt.sentAt) - reply.callDuration; roundTrip > 0 {
-			connection.minRoundTrip = min(cmp.Or(connection.minRoundTrip, roundTrip), roundTrip)
-		}
+		connection.pacer.RecordReply(now.Sub(attempt.sentAt), reply.callDuration)
 		hasLookup = hasLookup || attempt.call.opcode.isLookup()
 		isServing := reply.isFromService() && !attempt.call.opcode.isLookup()
 		if isServing {

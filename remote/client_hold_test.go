@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 func TestConcurrentRequestsShareWritesAndALoneOneNeverWaits(t *testing.T) {
-	const roundTrip, requestCount, requestInterval = 2 * time.Millisecond, 3000, 100 * time.Microsecond
+	const roundTrip, requestCount, requestInterval = 12 * time.Millisecond, 10000, 100 * time.Microsecond
 	synctest.Test(t, func(t *testing.T) {
 		client, _, _ := newMockClient(t, ClientConfig{}, func(conn net.Conn, reply wireReply) {
 			time.AfterFunc(roundTrip+time.Duration(reply.id), func() { commitRequest(conn, reply) })
@@ -33,7 +34,7 @@ func TestConcurrentRequestsShareWritesAndALoneOneNeverWaits(t *testing.T) {
 		for range requestCount {
 			require.NoError(t, (<-responses).Err)
 		}
-		if limit := 5 * int64(requestCount*requestInterval/maxWriteInterval) / 4; writeCount.Load() > limit {
+		if limit := 5 * int64(requestCount*requestInterval/hold.MaxWriteInterval) / 4; writeCount.Load() > limit {
 			t.Errorf("%d requests took %d writes, expected at most %d", requestCount, writeCount.Load(), limit)
 		}
 		for range 10 {

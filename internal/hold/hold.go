@@ -22,23 +22,15 @@ const (
 	// A round of amortizedCallCount calls spends more on their bytes than on its packets, so a longer one would only
 	// lengthen the queue. The backlog's interval falls to zero over the taperCallCount calls before that.
 	amortizedCallCount, taperCallCount = 192, 96
-	// TimerResolution is the shortest sleep of an idle Go process. A timer would overshoot a shorter interval.
-	TimerResolution = time.Millisecond
 	// fullCallCount is the number of other calls in flight at which the interval is longest.
 	fullCallCount = 8
 )
 
-// ComputeInterval returns the least time from the start of a round to that of the next. It is zero for a lone call.
-//
-// callCount is the number of calls in flight, with those of the round. roundCost is the least duration of a round, not
-// a mean. queueDelay is that of a QueueMeter.
-func ComputeInterval(callCount int, roundCost, queueDelay time.Duration) time.Duration {
-	return scaleInterval(callCount, min(2*roundCost, MaxInterval), queueDelay)
-}
-
-// Load is what a host has measured about its rounds. CallCount, RoundCost and QueueDelay are those of ComputeInterval.
+// Load is what a host has measured about its rounds.
 type Load struct {
-	CallCount             int
+	// CallCount is the number of calls in flight, with those of the round.
+	CallCount int
+	// RoundCost is the least duration of a round, not a mean. QueueDelay is that of a QueueMeter.
 	RoundCost, QueueDelay time.Duration
 	// RoundTrip is the least one to a majority.
 	RoundTrip time.Duration
@@ -51,9 +43,10 @@ const (
 	minHostInterval = 50 * time.Microsecond
 )
 
-// ComputeHostInterval is ComputeInterval, but shorter where packets are cheap or cores are idle. A round trip bounds
-// the CPU time of its packets, wherever on the machine that is spent, so rounds use a fixed share of spareCores at most.
-// See journal/two-clocks.md.
+// ComputeHostInterval returns the least time from the start of a round to that of the next. It is zero for a lone call.
+//
+// A round trip bounds the CPU time of its packets, wherever on the machine that is spent, so rounds use a fixed share of
+// spareCores at most. See journal/two-clocks.md.
 func ComputeHostInterval(load Load, spareCores float64) time.Duration {
 	packetInterval := float64(min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)) / max(spareCores, 0.1)
 	longest := min(max(time.Duration(packetInterval), load.QueueDelay), 2*load.RoundCost, MaxInterval)
@@ -71,19 +64,3 @@ func scaleInterval(callCount int, longest, queueDelay time.Duration) time.Durati
 	backlogInterval = backlogInterval * time.Duration(min(max(amortizedCallCount-callCount, 0), taperCallCount)) / taperCallCount
 	return max(interval, min(backlogInterval, MaxCongestedInterval))
 }
-
-// Pacer applies ComputeInterval to the writes of one connection. The zero value is ready for use.
-type Pacer struct{ writtenAt time.Duration }
-
-// GetDelay returns how long the next write must wait after the monotonic time now. callCount and roundCost are those
-// of ComputeInterval.
-func (p *Pacer) GetDelay(now time.Duration, callCount int, roundCost time.Duration) time.Duration {
-	interval := ComputeInterval(callCount, roundCost, 0)
-	if interval < TimerResolution || p.writtenAt == 0 {
-		return 0
-	}
-	return max(p.writtenAt+interval-now, 0)
-}
-
-// RecordWrite notes a write at now.
-func (p *Pacer) RecordWrite(now time.Duration) { p.writtenAt = now }

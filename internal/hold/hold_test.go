@@ -20,7 +20,7 @@ func TestIntervalFollowsCallsInFlightAndCost(t *testing.T) {
 		"distant peers":      {1000, 30 * millisecond, MaxInterval},
 		"few calls, distant": {3, 30 * millisecond, MaxInterval / 4},
 	} {
-		if actual := ComputeInterval(test.callCount, test.roundCost, 0); actual != test.expected {
+		if actual := ComputeHostInterval(Load{test.callCount, test.roundCost, 0, test.roundCost}, 0); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -60,7 +60,7 @@ func TestIntervalFollowsTheQueueDelay(t *testing.T) {
 		"short queue": {50, usualQueueDelay, 2 * millisecond},
 		"long queue":  {50, time.Second, MaxCongestedInterval},
 	} {
-		if actual := ComputeInterval(test.callCount, millisecond, test.queueDelay); actual != test.expected {
+		if actual := ComputeHostInterval(Load{test.callCount, millisecond, test.queueDelay, millisecond}, 1); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -97,21 +97,26 @@ func TestQueueMeterCountsOnlyLastingQueuesOfPackets(t *testing.T) {
 
 func TestPacerDelaysOnlyFrequentWritesOfConcurrentCalls(t *testing.T) {
 	const writtenAt = time.Second
-	var p Pacer
-	if delay := p.GetDelay(millisecond, 100, millisecond); delay != 0 {
-		t.Errorf("the first write has a delay of %v", delay)
-	}
-	p.RecordWrite(writtenAt)
 	for name, test := range map[string]struct {
-		callCount                    int
-		elapsed, roundCost, expected time.Duration
+		callCount                             int
+		elapsed, roundTrip, latency, expected time.Duration
 	}{
-		"within the interval":   {100, millisecond / 2, millisecond, 3 * millisecond / 2},
-		"after the interval":    {100, 5 * millisecond, millisecond, 0},
-		"lone call":             {1, 0, millisecond, 0},
-		"too short for a timer": {100, 0, TimerResolution / 4, 0},
+		"slow host":             {100, millisecond / 2, millisecond, 20 * millisecond, millisecond},
+		"fast host":             {100, 0, millisecond, 4 * millisecond, millisecond / 2},
+		"after the interval":    {100, 5 * millisecond, millisecond, 20 * millisecond, 0},
+		"lone call":             {1, 0, millisecond, 20 * millisecond, 0},
+		"cheap packets":         {100, 0, millisecond / 20, 20 * millisecond, 0},
+		"too short for a timer": {4, 0, millisecond, 20 * millisecond, 0},
 	} {
-		if actual := p.GetDelay(writtenAt+test.elapsed, test.callCount, test.roundCost); actual != test.expected {
+		var p Pacer
+		for range 1000 {
+			p.RecordReply(test.latency, test.latency-test.roundTrip)
+		}
+		if delay, _ := p.GetDelay(millisecond, test.callCount); delay != 0 {
+			t.Errorf("%s: the first write has a delay of %v", name, delay)
+		}
+		p.RecordWrite(writtenAt)
+		if actual, _ := p.GetDelay(writtenAt+test.elapsed, test.callCount); actual.Round(time.Microsecond) != test.expected {
 			t.Errorf("%s: the delay is %v, expected %v", name, actual, test.expected)
 		}
 	}
