@@ -96,7 +96,7 @@ var protocolDefects = []defect{
 		"case call.Fence != 0:\ncall.Fence = 0\np.pending.Push(pendingProposal{request: call})",
 	},
 	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.urgent.GetLength() > 0 &&", "if false &&"},
-	{"resolved attempt keeps its window", "proposal/window.go", "nil\n\tt.proposals.window.Release(int(a.size))", "nil"},
+	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.window.Release(int(a.size))", "endAttempt(a)"},
 	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForwards[source]", "false"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},
 	{

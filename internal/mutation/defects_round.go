@@ -2,13 +2,13 @@ package main
 
 var roundDefects = []defect{
 	{"lone call is held", "hold/hold.go", "max(callCount-1, 0)", "callCount"},
-	{"distance lengthens the interval", "hold/hold.go", "min(2*roundCost, MaxInterval)", "2 * roundCost"},
+	{"distance lengthens the interval", "hold/hold.go", "min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)", "max(2*load.RoundTrip, minPacketInterval)"},
 	{"round's own frames lengthen the interval", "hold/hold.go", "(queueDelay - usualQueueDelay)", "queueDelay"},
 	{"pause counts as a lasting queue", "hold/queue.go", "min(mean-m.floor, maxQueueSample)", "mean - m.floor"},
-	{"slow write holds frames without a bound", "engine/round.go", " || now >= r.getWriteDeadline()", ""},
-	{"round writes twice", "engine/round.go", "Write: r.hasWritten && r.isTimed()", "Write: false"},
-	{"round without work delays the next", "engine/round.go", "!demand.HasSentData && !r.hasWritten", "false"},
-	{"held calls outlast their round", "engine/inbox.go", "isStepDue || len(b.filling.input.Submissions) > 0", "isStepDue"},
+	{"slow write holds frames", "engine/round.go", "case r.isWriting && r.writeTime < r.interval:", "case r.isWriting:"},
+	{"round writes twice", "engine/round.go", "Write: now < r.writeStartedAt+r.interval", "Write: false"},
+	{"round without work delays the next", "engine/round.go", "!demand.HasSentData", "false"},
+	{"held calls outlast their round", "engine/inbox.go", "len(b.filling.input.Submissions) > 0", "false"},
 }
 
 var congestionDefects = []defect{
