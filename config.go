@@ -19,6 +19,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -37,6 +38,7 @@ const (
 	DefaultMaxPendingBytes        = 256 << 20
 	DefaultChangeStreamRetention  = 5 * time.Minute
 	DefaultChangeStreamBytes      = 32 << 20
+	DefaultMaxEventBytes          = 128 << 20
 	DefaultSnapshotLogBytes       = 64 << 10
 	DefaultSnapshotBytesPerSecond = 256 << 20
 )
@@ -130,6 +132,9 @@ type Config struct {
 	// only after [Host.FinalizeUpgrade].
 	ChangeStreamRetention time.Duration
 	ChangeStreamBytes     int
+	// MaxEventBytes limits the events of [Entry.EmitEvent] that the host keeps in memory, for watchers that are slow or resume.
+	// It drops the oldest first. The results of [StateLister] that watchers have not read may take as much again.
+	MaxEventBytes int
 	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.
 	SnapshotBytesPerSecond int
 	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer, and from handing over its
@@ -148,6 +153,7 @@ func (c *Config) applyDefaults() {
 	c.MaxPendingBytes = cmp.Or(c.MaxPendingBytes, max(DefaultMaxPendingBytes, 2*c.MaxEntryBytes))
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, min(DefaultMaxEntryBytes, c.MaxPendingBytes/2))
 	c.ChangeStreamRetention = cmp.Or(c.ChangeStreamRetention, DefaultChangeStreamRetention)
+	c.MaxEventBytes = cmp.Or(c.MaxEventBytes, DefaultMaxEventBytes)
 	c.ChangeStreamBytes = cmp.Or(c.ChangeStreamBytes, DefaultChangeStreamBytes)
 	c.SnapshotLogBytes = cmp.Or(c.SnapshotLogBytes, DefaultSnapshotLogBytes)
 	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
@@ -186,6 +192,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("Config.MaxSessionValueBytes is %d; it must be positive", c.MaxSessionValueBytes)
 	case c.MaxPendingBytes > maxMaxPendingBytes:
 		return fmt.Errorf("Config.MaxPendingBytes is %d; it must be at most %d", c.MaxPendingBytes, maxMaxPendingBytes)
+	case c.MaxEventBytes < 0:
+		return fmt.Errorf("Config.MaxEventBytes is %d; it must be positive", c.MaxEventBytes)
 	case c.ChangeStreamRetention < 0 || c.ChangeStreamBytes < 0:
 		return fmt.Errorf("Config.ChangeStreamRetention is %v and ChangeStreamBytes is %d; they must not be negative",
 			c.ChangeStreamRetention, c.ChangeStreamBytes)
@@ -330,4 +338,6 @@ type Entry struct {
 	// Data must not be modified. It stays valid, but may share a buffer with other entries: clone what is kept
 	// for long.
 	Data []byte
+
+	emitter *watch.Emitter
 }

@@ -50,13 +50,17 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 			return spec.Run(run.Context, g.newTerm(run))
 		}})
 	}
+	machine := &restoreCountingMachine{stateMachineAdapter{StateMachine: config.StateMachine}, &g.restoreCount}
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.GroupID(config.ID), InitialVoters: convertIDs[wire.HostID](config.InitialVoters), Jobs: jobs,
 		VoterCount: config.VoterCount, OnDeleted: config.OnDeleted,
-		StateMachine: &restoreCountingMachine{stateMachineAdapter{config.StateMachine}, &g.restoreCount},
-		Extensions:   findExtensions(config.StateMachine),
-		Machine:      host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
+		StateMachine: machine, EventSource: findEventSource(config.StateMachine),
+		Extensions: findExtensions(config.StateMachine),
+		Machine:    host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
 	})
+	if g.replica.Events != nil {
+		machine.emitter = &g.replica.Events.Emitter
+	}
 	return g
 }
 

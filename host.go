@@ -71,7 +71,7 @@ func (h *Host) newCoreConfig() host.Config {
 		DisableRelays:       c.DisableRelays, Zone: c.Zone, Metadata: c.Metadata, ElectionTimeout: c.ElectionTimeout,
 		AppVersion: c.AppVersion, DisableLeaderBalancing: c.DisableLeaderBalancing,
 		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxPendingBytes: c.MaxPendingBytes, MaxSessionValueBytes: c.MaxSessionValueBytes,
-		ChangeStreamRetention: c.ChangeStreamRetention, ChangeStreamBytes: c.ChangeStreamBytes,
+		ChangeStreamRetention: c.ChangeStreamRetention, ChangeStreamBytes: c.ChangeStreamBytes, MaxEventBytes: c.MaxEventBytes,
 		SnapshotLogBytes: c.SnapshotLogBytes, SnapshotBytesPerSecond: c.SnapshotBytesPerSecond,
 		NewCatalogReplica: h.newCatalogReplica, DeadHostTimeout: c.DeadHostTimeout, IsSpare: c.Spare,
 		RejoinAtNewAddress: c.RejoinAtNewAddress,

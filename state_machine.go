@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -93,11 +94,14 @@ func (h *Host) RebuildReplica(ctx context.Context, id GroupID) error {
 	return wrapError(group.replica.Rebuild(ctx), "rebuild group %d", id)
 }
 
-type stateMachineAdapter struct{ StateMachine }
+type stateMachineAdapter struct {
+	StateMachine
+	emitter *watch.Emitter
+}
 
 // Apply implements apply.StateMachine.
 func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
-	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data})
+	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data, emitter: a.emitter})
 }
 
 // checkExtensions refuses a database without a label or a tag. It would otherwise run as a plain state machine, and get
@@ -129,7 +133,14 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 
 type batchAdapter struct{ applier BatchApplier }
 
-// ApplyBatch implements apply.BatchApplier. The conversion compiles only while the two Entry types have equal fields.
+// These compile only while the two Entry types have the same layout.
+var (
+	_ [unsafe.Sizeof(Entry{})]byte           = [unsafe.Sizeof(apply.Entry{})]byte{}
+	_ [unsafe.Offsetof(Entry{}.Data)]byte    = [unsafe.Offsetof(apply.Entry{}.Data)]byte{}
+	_ [unsafe.Offsetof(Entry{}.emitter)]byte = [unsafe.Offsetof(apply.Entry{}.Emitter)]byte{}
+)
+
+// ApplyBatch implements apply.BatchApplier.
 func (a batchAdapter) ApplyBatch(entries []apply.Entry, values []any) error {
-	return a.applier.ApplyBatch(unsafe.Slice((*Entry)(unsafe.SliceData(entries)), len(entries)), values)
+	return a.applier.ApplyBatch(unsafe.Slice((*Entry)(unsafe.Pointer(unsafe.SliceData(entries))), len(entries)), values)
 }

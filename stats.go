@@ -106,6 +106,12 @@ type Stats struct {
 	// this limit has dropped.
 	SessionValueBytes    int64
 	SessionValuesEvicted uint64
+	// Watchers counts the open watches. EventBytes is the used part of [Config].MaxEventBytes, and WatchStateBytes the size of
+	// the listed states that watchers have not read.
+	Watchers, EventBytes, WatchStateBytes int64
+	// EventsEmitted counts the calls of [Entry.EmitEvent], WatchResets the states that were listed for watchers, and
+	// WatchOverruns the watchers whose next event was dropped before they read it.
+	EventsEmitted, WatchResets, WatchOverruns uint64
 	// DiskBytes is the size of the write-ahead log.
 	DiskBytes int64
 	// DiskCapacityBytes is the size of the volume, and DiskAvailableBytes the part that commands may still use. Both are
@@ -169,6 +175,9 @@ func (h *Host) Stats() Stats {
 	stats.SessionValueBytes, stats.SessionValuesEvicted = h.core.SessionValues.GetUsage()
 	logStats := guard.GetLogStats(h.config.Logger)
 	stats.LogRecordsPending, stats.LogRecordsDropped = logStats.PendingCount, logStats.DroppedCount
+	events := h.core.EventBudget.GetUsage()
+	stats.Watchers, stats.EventBytes, stats.WatchStateBytes = events.WatcherCount, events.EventBytes, events.StateBytes
+	stats.EventsEmitted, stats.WatchResets, stats.WatchOverruns = events.EventCount, events.ListingCount, events.OverrunCount
 	stats.FrozenShare = float64(s.FrozenPermille.Load()) / 1000
 	if err := s.DiskErr.Load(); err != nil {
 		stats.DiskErr = *err

@@ -63,7 +63,7 @@ func TestReadmeListsEveryPage(t *testing.T) {
 // TestGoBlocksAreCompiled requires each Go block to be an excerpt of a file that `go test ./...` compiles.
 func TestGoBlocksAreCompiled(t *testing.T) {
 	var sources []string
-	patterns := []string{"../examples/*/*.go", "../examples/*/*/*.go", "../termrafttest/service_test.go", "excerpts_test.go"}
+	patterns := []string{"../examples/*/*.go", "../examples/*/*/*.go", "../termrafttest/service_test.go", "excerpts*_test.go"}
 	for _, path := range findFiles(t, patterns...) {
 		content, err := os.ReadFile(path)
 		if err != nil {

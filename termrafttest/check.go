@@ -14,6 +14,7 @@ import (
 
 // CheckReplicas replays each group's entries into a new state machine, and fails the test unless every replica,
 // past or present, has the state of the replay at its index, and snapshots of the replay restore to the same state.
+// It also checks the events of a watchable state machine.
 // It needs no leader. A replica that is blocked in Apply, has panicked, or has failed to restore is left out.
 func (c *Cluster[M]) CheckReplicas() {
 	for _, h := range c.listHistories() {
@@ -74,7 +75,8 @@ func (h *history[M]) checkStates() (err error) {
 	machines := &replayMachines[M]{config: &c.config, group: h.group}
 	defer func() { err = errors.Join(err, machines.closeDatabases()) }()
 	return errors.Join(c.checkSamples(machines.newMachine(), entries, samples),
-		cmp.Or(c.checkSnapshot(machines, entries, len(entries)), c.checkSnapshot(machines, entries, len(entries)/2)))
+		cmp.Or(c.checkSnapshot(machines, entries, len(entries)), c.checkSnapshot(machines, entries, len(entries)/2)),
+		checkEvents(machines, entries))
 }
 
 func applyEntries(machine termraft.StateMachine, entries []termraft.Entry) {

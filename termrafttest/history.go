@@ -75,7 +75,7 @@ func (h *history[M]) recordEntry(count int, entry termraft.Entry) termraft.Entry
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if count == len(h.entries) {
-		h.entries = append(h.entries, entry)
+		h.entries = append(h.entries, termraft.Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data}) // emits to no replica
 	}
 	return h.entries[count]
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -15,6 +16,7 @@ import (
 type Entry struct {
 	Index, Term uint64
 	Data        []byte
+	Emitter     *watch.Emitter
 }
 
 // BatchApplier applies several commands in one call. It neither modifies nor retains their Data.
@@ -61,11 +63,12 @@ func (m *Machine) applyBatch(items []task.ApplyItem, s *scratch) error {
 }
 
 func (m *Machine) collectCommands(items []task.ApplyItem, s *scratch) error {
+	emitter := m.getEmitter()
 	for i := range items {
 		entry := &items[i].Entry
 		switch entry.Kind {
 		case wire.EntryCommand:
-			s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data})
+			s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: entry.Data, Emitter: emitter})
 		case wire.EntrySession:
 			effect, command, err := m.recordSessionEntry(entry)
 			if err != nil {
@@ -73,7 +76,7 @@ func (m *Machine) collectCommands(items []task.ApplyItem, s *scratch) error {
 			}
 			s.sessions = append(s.sessions, effect)
 			if effect.IsNewCommand {
-				s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: command})
+				s.entries = append(s.entries, Entry{Index: entry.Index, Term: entry.Term, Data: command, Emitter: emitter})
 			}
 		}
 	}
@@ -104,7 +107,7 @@ func completeBatch(items []task.ApplyItem, values []any, effects []session.Effec
 // clearBatch drops the references of a batch. For the usual one or two entries, loops are faster than calls of clear.
 func (s *scratch) clearBatch() {
 	for i := range s.entries {
-		s.entries[i].Data = nil
+		s.entries[i].Data, s.entries[i].Emitter = nil, nil
 	}
 	for i := len(s.values) - 1; i >= 0; i-- {
 		s.values[i] = nil

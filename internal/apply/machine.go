@@ -13,6 +13,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -56,6 +57,8 @@ type Machine struct {
 	// commandIndex is that of the state's last command. The commands before resumeIndex were in Database at the start.
 	commandIndex, resumeIndex uint64
 	StateMachine              StateMachine
+	// Events is nil unless the state machine is watchable.
+	Events *watch.Hub
 	Extensions
 
 	Storage    *storage.Storage
@@ -106,13 +109,18 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 			m.beginTerm(&item.Entry)
 			continue
 		case item.Entry.Index < m.resumeIndex:
+			m.beginChange()
 			m.replayEntry(&item.Entry)
+			m.publishEvents(items[:1], m.haltErr)
 		case item.Entry.IsHashCheck():
+			m.beginChange()
 			m.hashState(item)
+			m.publishEvents(items[:1], m.haltErr)
 		default:
 			count = m.applyEntries(items, memory)
 		}
 		items = items[count:]
+		m.Group.Applied.Notify()
 		if m.Group.IsApplyAwaited.Load() {
 			m.Sink.PostApplied(m.Group)
 		}
@@ -172,13 +180,14 @@ func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count i
 	for count < maxCount && items[count].Work == nil && !items[count].Entry.IsHashCheck() && !m.isNewTerm(&items[count].Entry) {
 		count++
 	}
+	m.beginChange()
 	guard.Run(func() error {
 		if m.BatchApplier != nil {
 			return m.applyBatch(items[:count], memory)
 		}
 		return m.applyEach(items[:count], &memory.copies)
 	}, func(err error) {
-		if err == nil {
+		if m.publishEvents(items[:count], err); err == nil {
 			return
 		}
 		m.haltAtEntries(err)

@@ -99,7 +99,9 @@ func (m *Machine) restore(work *task.Restore) {
 		work.Err = err
 		return
 	}
+	m.beginChange()
 	work.Err = errors.Join(m.readSnapshot(work, interruptibleReader{reader, m.Group}), reader.Close())
+	m.skipEvents(work.Snapshot.Position, work.Err)
 	m.Group.RestoreReadCount.Store(0)
 	if work.Err == nil {
 		m.haltErr = nil

@@ -23,6 +23,7 @@ var ErrUnknownPosition = errors.New("the entry is not in this group's history")
 type Cursor struct {
 	// NextIndex is the first entry that the reader has not fetched.
 	NextIndex atomic.Uint64
+	slot      int // in Feed.cursors
 }
 
 // Feed belongs to one run of a replica. The zero value is ready for use. No method waits for I/O or for user code.
@@ -45,6 +46,7 @@ func (f *Feed) OpenCursor(nextIndex uint64) *Cursor {
 	cursor.NextIndex.Store(nextIndex)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	cursor.slot = len(f.cursors)
 	f.cursors = append(f.cursors, cursor)
 	f.isActive.Store(true)
 	return cursor
@@ -61,11 +63,14 @@ func (f *Feed) TakeActivity() bool {
 	return true
 }
 
-// CloseCursor removes a reader.
+// CloseCursor removes a reader. Call it once.
 func (f *Feed) CloseCursor(cursor *Cursor) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.cursors = slices.DeleteFunc(f.cursors, func(other *Cursor) bool { return other == cursor })
+	last := len(f.cursors) - 1
+	f.cursors[last].slot = cursor.slot
+	f.cursors[cursor.slot], f.cursors[last] = f.cursors[last], nil
+	f.cursors = f.cursors[:last]
 }
 
 // HasCursorIn reports whether a reader's next entry is after baseIndex and at most lastIndex.

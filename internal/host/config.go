@@ -47,7 +47,7 @@ type Config struct {
 	MaxPendingBytes, MaxSessionValueBytes    int
 	SnapshotLogBytes, SnapshotBytesPerSecond int
 	ChangeStreamRetention                    time.Duration
-	ChangeStreamBytes                        int
+	ChangeStreamBytes, MaxEventBytes         int
 
 	// NewCatalogReplica returns a replica of the catalog that applies to state.
 	NewCatalogReplica func(state *catalog.State) *Replica

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/feed"
-	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -67,44 +67,27 @@ func (r *EntryReader) ensureBatch(ctx context.Context) (err error) {
 	return err
 }
 
-// waitForApplied waits through a rebuild, which ends the calls of its replica.
+// waitForApplied does not involve the loop. It waits through a rebuild, and ends on a removed replica, which would otherwise
+// look like a group without changes.
 func (r *Replica) waitForApplied(ctx context.Context, index uint64) error {
-	var callErr error
-	if err := r.host.WaitUntil(ctx, statusPollInterval.ToDuration(r.host.config.ElectionTimeout), func() bool {
-		callErr = r.waitForAppliedOnce(ctx, index)
-		return !errors.Is(callErr, request.ErrRebuilding)
-	}); err != nil {
-		return err
-	}
-	return callErr
-}
-
-// waitForAppliedOnce ends on a removed replica, which would otherwise look like a group without changes.
-func (r *Replica) waitForAppliedOnce(ctx context.Context, index uint64) error {
 	handle := r.Handle
-	call := r.beginCall(request.KindWaitApplied, index)
 	for {
-		view := handle.GetView()
-		if view.Removed && handle.AppliedIndex.Load() < index {
-			call.request.Abort(request.ErrRemoved)
+		applied, view := handle.Applied.GetChannel(), handle.GetView()
+		isApplied := handle.AppliedIndex.Load() >= index
+		switch err := findApplyError(view); {
+		case errors.Is(err, request.ErrRebuilding):
+		case isApplied && (err == nil || errors.Is(err, request.ErrRemoved)):
+			return nil
+		case err != nil:
+			return err
 		}
 		select {
+		case <-applied:
 		case <-view.Superseded:
-			continue
-		case <-call.request.GetDoneChannel():
 		case <-ctx.Done():
+			return ctx.Err()
 		}
-		return call.waitForResult(ctx).Err
 	}
-}
-
-func (r *Replica) lookUpEntries(afterIndex uint64, maxBytes int) (*loop.LookUpEntries, error) {
-	lookup := &loop.LookUpEntries{Group: r.Handle, AfterIndex: afterIndex, MaxBytes: maxBytes, Done: make(chan struct{})}
-	if !r.host.Engine.PostCommand(lookup) {
-		return nil, request.ErrClosed
-	}
-	<-lookup.Done
-	return lookup, lookup.Err
 }
 
 // GetPosition waits until the entry at index is applied, and returns its position.
@@ -164,10 +147,9 @@ func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
 		return nil, newUnknownPositionError(wire.Position{Index: r.position.Index, Term: lookup.AfterTerm})
 	}
 	if count := min(uint64(len(lookup.Entries)), appliedIndex+1-nextIndex); count > 0 {
-		if lookup.IsDataShared {
-			wire.CloneData(lookup.Entries)
-		}
-		return lookup.Entries[:count], nil
+		entries := slices.Clone(lookup.Entries[:count])
+		wire.CloneData(entries)
+		return entries, nil
 	}
 	lastIndex := min(appliedIndex, lookup.LastOnDisk)
 	entries, err := r.replica.host.Engine.Storage.Log.ReadEntries(handle.ID, nextIndex, lastIndex, entryBatchBytes)

@@ -27,6 +27,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/survey"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -39,6 +40,7 @@ type Host struct {
 	Quota         admission.HostQuota
 	JobCounters   job.Counters
 	SessionValues session.ValueCache
+	EventBudget   *watch.Budget
 	Certificate   *transport.CertificateMonitor // nil without TLS
 
 	config        Config
@@ -97,8 +99,8 @@ func Open(config Config) (*Host, error) {
 func newHost(config *Config, stored *wire.StoredHost) *Host {
 	h := &Host{
 		Agent: engine.NewAgentRunner(), Quota: admission.HostQuota{LimitBytes: config.MaxPendingBytes},
-		SessionValues: session.ValueCache{LimitBytes: config.MaxSessionValueBytes},
-		config:        *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
+		SessionValues: session.ValueCache{LimitBytes: config.MaxSessionValueBytes}, EventBudget: watch.NewBudget(config.MaxEventBytes),
+		config: *config, pool: apply.NewPool(getMailbox), recovered: stored, closed: make(chan struct{}),
 		groups: newGroupTable(stored),
 	}
 	h.duplicateCheck.engineStarted = make(chan struct{})

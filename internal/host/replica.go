@@ -14,6 +14,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type ReplicaConfig struct {
 	VoterCount    int
 	StateMachine  apply.StateMachine
 	Extensions    apply.Extensions
+	EventSource   *watch.Source // or nil
 	// Machine identifies the program's state machine, which StateMachine adapts.
 	Machine   MachineIdentity
 	Jobs      []job.Job
@@ -41,9 +43,11 @@ type Replica struct {
 	Handle     *task.Group
 	Supervisor *job.Supervisor
 	Owner      Owner
+	Events     *watch.Hub // nil without ReplicaConfig.EventSource
 
-	host    *Host
-	mailbox apply.Mailbox
+	host         *Host
+	mailbox      apply.Mailbox
+	entryLookups entryLookups
 
 	machine MachineIdentity
 	// hasUsedMachine says that the state machine has state from the previous run, which a restore must replace.
@@ -76,8 +80,11 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	r.Handle.HasHash = config.Extensions.Hasher != nil
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
+	if config.EventSource != nil {
+		r.Events = r.newEventHub(*config.EventSource)
+	}
 	r.mailbox.Machine = apply.Machine{
-		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions,
+		Group: r.Handle, StateMachine: config.StateMachine, Extensions: config.Extensions, Events: r.Events,
 		Storage: h.Engine.Storage, Sink: h.Engine, AppVersion: h.config.AppVersion, ClusterID: h.config.ClusterID,
 		Histories: h.Registry, MeasuresHashes: true,
 	}
@@ -154,6 +161,9 @@ func (r *Replica) beginStop() {
 			<-stop.GetDoneChannel()
 			r.host.pool.WaitDrained(&r.mailbox)
 			r.mailbox.Machine.ReleaseValues()
+			if r.Events != nil {
+				r.Events.Close()
+			}
 			close(r.machineDone)
 			r.Supervisor.Refresh()
 			r.Supervisor.Wait()
@@ -178,6 +188,9 @@ func getMailbox(handle *task.Group) *apply.Mailbox { return &getReplica(handle).
 func (d *replicaDriver) HandleView() {
 	d.Supervisor.Refresh()
 	d.Owner.HandleView()
+	if d.Events != nil {
+		d.Events.RefreshStatus()
+	}
 	if d.Handle.IsStopped.Load() {
 		(*Replica)(d).beginStop() // the loop stops a destroyed group by itself
 	}

@@ -20,9 +20,8 @@ type LookUpEntries struct {
 	// Done is closed once the result is set. Without Entries and Err, the next entry is in the write-ahead log.
 	Done      chan struct{}
 	AfterTerm uint64
-	Entries   []wire.Entry
-	// IsDataShared says that the Data of Entries is the log's, which may be large, and must not be modified.
-	IsDataShared bool
+	// The Data of Entries may be the log's, and must not be modified.
+	Entries []wire.Entry
 	// LastOnDisk is the last index up to which the write-ahead log may be read then.
 	LastOnDisk uint64
 	Err        error
@@ -45,8 +44,7 @@ func (event *LookUpEntries) handle(l *Loop) {
 	case event.MaxBytes == 0:
 	case lastNeeded >= r.raft.GetFirstInMemory():
 		event.Entries = slices.Clone(r.raft.GetCommittedEntries(lastNeeded, event.MaxBytes))
-		event.IsDataShared = len(event.Entries) == 1 && !l.environment.CopiesData(&event.Entries[0])
-		if !event.IsDataShared { // the log reuses its buffers
+		if len(event.Entries) != 1 || l.environment.CopiesData(&event.Entries[0]) { // the log reuses its buffers
 			wire.CloneData(event.Entries)
 		}
 	default:

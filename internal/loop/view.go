@@ -49,7 +49,7 @@ func (l *Loop) publishView(r *replica, isFullRefresh bool) {
 		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
 		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved,
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getStatusError(r),
-		IsMembershipCommitted: urgent.membership.Position.Index <= r.publishedCommit,
+		IsMembershipCommitted: urgent.membership.Position.Index <= r.publishedCommit, IsRebuilding: r.getCallError(nil) != nil,
 	}
 	isNew := state.Err != nil && (view.Err == nil || view.Err.Error() != state.Err.Error())
 	if isNew && !errors.Is(state.Err, l.getDiskError(r)) { // that one is logged once for the host

@@ -18,6 +18,8 @@ type Group struct {
 	Driver Driver
 	// AppliedIndex is written by the apply worker.
 	AppliedIndex atomic.Uint64
+	// Applied wakes the readers that wait for AppliedIndex.
+	Applied feed.Signal
 	// IsApplyAwaited asks the apply worker to report its progress. Otherwise the loop reads AppliedIndex when it next
 	// handles the replica, which saves a step for most entries.
 	IsApplyAwaited atomic.Bool
@@ -110,6 +112,8 @@ type State struct {
 	IsMembershipCommitted bool
 	// HasPromotable says that a ChangePromote would have an effect.
 	HasPromotable bool
+	// IsRebuilding says that a halt in Err will end with the snapshot that a rebuild waits for.
+	IsRebuilding  bool
 	MinAppVersion uint64
 	Err           error
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"iter"
 	"math"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -309,4 +311,33 @@ func TestReadEntriesRefusesAPositionThatARecoveryOrARestoreHasLost(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestReadersThatShareALookupOwnTheirData(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.commit(1, 1)
+		c.WaitForReplicas(1)
+		group := c.getReplica(1)
+		position, err := group.GetPosition(t.Context(), group.Status().AppliedIndex)
+		expectTrue(t, err == nil, "GetPosition has failed with %v", err)
+		ctx, cancel := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		var entryCount atomic.Int64
+		for range 5000 {
+			readers.Go(func() {
+				for entry, err := range group.ReadEntries(ctx, position) {
+					if err == nil && len(entry.Data) > 0 && entry.Data[0] == 'x' {
+						entry.Data[0] = 'y' // each reader owns its copy
+						entryCount.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		c.Propose(1, []byte("x"))
+		time.Sleep(time.Second)
+		cancel()
+		readers.Wait()
+		expectTrue(t, entryCount.Load() == 5000, "%d readers have got the entry, expected 5000", entryCount.Load())
+	})
 }

@@ -1,0 +1,96 @@
+package watch
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+)
+
+const (
+	// segmentBytes is the least size of the events that a Hub charges at once, and so what it may hold beyond the limit.
+	segmentBytes = 4 << 10
+	// coresPerListingSlot leaves most cores to proposals while many watches begin.
+	coresPerListingSlot = 4
+	// maxSlotTime is the time after which a listing no longer counts against the slots. It is then blocked, not busy.
+	maxSlotTime = 20 * time.Millisecond
+)
+
+// Budget holds the limits that the hubs of one host share. The host's oldest events are evicted first, so all groups
+// retain the same time span, whatever their rates.
+type Budget struct {
+	limitBytes   int
+	listingSlots chan struct{}
+
+	mutex      sync.Mutex
+	segments   fifo.Queue[segment]
+	eventBytes int
+
+	watcherCount, stateBytes               atomic.Int64
+	eventCount, listingCount, overrunCount atomic.Uint64
+}
+
+// segment stands for the events of hub between the previous segment and endSequence.
+type segment struct {
+	hub         *Hub
+	endSequence uint64
+	size        int
+}
+
+// NewBudget returns a budget of limitBytes for events, and as much for listed states that watchers have not read.
+func NewBudget(limitBytes int) *Budget {
+	return &Budget{limitBytes: limitBytes, listingSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerListingSlot))}
+}
+
+// addSegment charges added, and evicts the oldest events beyond the limit. The caller holds no hub's mutex.
+func (b *Budget) addSegment(added segment) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.segments.Push(added)
+	for b.eventBytes += added.size; b.eventBytes > b.limitBytes; b.segments.Drop(1) {
+		oldest := b.segments.GetItems()[0]
+		oldest.hub.evictEvents(oldest.endSequence)
+		b.eventBytes -= oldest.size
+	}
+}
+
+// reserveState charges a listed state, and reports whether it fits. One chunk is always admitted, and so is a state of
+// any size while the others take at most half the limit.
+func (b *Budget) reserveState(size int) bool {
+	if total := b.stateBytes.Add(int64(size)); size > chunkBytes && total > int64(b.limitBytes) && total-int64(size) > int64(b.limitBytes/2) {
+		b.stateBytes.Add(-int64(size))
+		return false
+	}
+	return true
+}
+
+// runInSlot runs list once few other listings of the host are running.
+func (b *Budget) runInSlot(list func()) {
+	b.listingSlots <- struct{}{}
+	release := func() { <-b.listingSlots }
+	timer := time.AfterFunc(maxSlotTime, release)
+	defer func() {
+		if timer.Stop() {
+			release()
+		}
+	}()
+	list()
+}
+
+// Usage holds the gauges and the counters of a Budget.
+type Usage struct {
+	WatcherCount, EventBytes, StateBytes   int64
+	EventCount, ListingCount, OverrunCount uint64
+}
+
+// GetUsage returns the current values.
+func (b *Budget) GetUsage() Usage {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return Usage{
+		WatcherCount: b.watcherCount.Load(), EventBytes: int64(b.eventBytes), StateBytes: b.stateBytes.Load(),
+		EventCount: b.eventCount.Load(), ListingCount: b.listingCount.Load(), OverrunCount: b.overrunCount.Load(),
+	}
+}

@@ -1,0 +1,149 @@
+package watch
+
+import (
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// maxScannedEvents bounds the time for which one read holds the hub's mutex, which the apply worker needs.
+const maxScannedEvents = 4096
+
+type phase uint8
+
+const (
+	phaseUnlisted phase = iota // waits for the state
+	phaseResuming              // waits until the replica reaches its cursor
+	phaseLive
+	phaseEnded
+)
+
+// Watcher is one watch on one replica. It has no goroutine and no queue: it reads the hub's history. It never starts over,
+// but ends with feed.ErrCompacted or feed.ErrUnknownPosition. Calls of ReadEvents and GetCursor must not overlap.
+type Watcher struct {
+	hub    *Hub
+	keys   Keys
+	notify func()
+
+	// The hub's mutex guards the other fields.
+	phase      phase
+	isNotified bool
+	err        error
+	slot       int // in watcherIndex
+	// listing is the unread state, which precedes cursor.
+	listing *listing
+	// All matching events up to cursor have been read, and the later ones are from firstPending to before endPending.
+	cursor                   Cursor
+	firstPending, endPending uint64
+}
+
+// OpenWatcher returns a watcher of the events after cursor, or of the state and then the events if that is zero. notify is
+// called once after each ReadEvents, or the open, when there is more to read. It must not block.
+func (h *Hub) OpenWatcher(keys Keys, cursor Cursor, notify func()) *Watcher {
+	w := &Watcher{hub: h, keys: keys, notify: notify, cursor: cursor}
+	h.config.Budget.watcherCount.Add(1)
+	h.mutex.Lock()
+	defer h.unlockAndNotify()
+	switch h.refreshStatus(); {
+	case h.err != nil:
+		h.endWatcher(w, h.err)
+	case cursor == Cursor{}:
+		h.queueListing(w)
+	default:
+		w.phase = phaseResuming
+		h.resuming[w] = struct{}{}
+		h.resumeWatcher(w)
+	}
+	return w
+}
+
+func (w *Watcher) addPending(first, end uint64) {
+	if w.firstPending == w.endPending {
+		w.firstPending = first
+	}
+	w.endPending = end
+	w.scheduleNotification()
+}
+
+func (w *Watcher) scheduleNotification() {
+	if !w.isNotified {
+		w.isNotified = true
+		w.hub.notified = append(w.hub.notified, w)
+	}
+}
+
+// getPosition returns the latest cursor of a live watcher up to which it has no pending event.
+func (w *Watcher) getPosition() Cursor {
+	if w.firstPending == w.endPending {
+		return newEndCursor(w.cursor.Lineage, w.hub.history.position)
+	}
+	return w.cursor
+}
+
+// GetCursor returns the latest cursor that fits the events that have been read, or zero before KindSynced.
+func (w *Watcher) GetCursor() Cursor {
+	w.hub.mutex.Lock()
+	defer w.hub.mutex.Unlock()
+	switch {
+	case w.listing != nil:
+		return Cursor{}
+	case w.phase == phaseLive:
+		return w.getPosition()
+	}
+	return w.cursor
+}
+
+// ReadEvents passes the next events to add, until their size has reached maxBytes. add must only store them.
+func (w *Watcher) ReadEvents(maxBytes int, add func(*Event)) error {
+	h := w.hub
+	h.mutex.Lock()
+	defer h.unlockAndNotify()
+	if state := w.listing; state != nil && w.phase != phaseEnded {
+		h.mutex.Unlock()
+		isComplete, err := state.readEvents(maxBytes, add)
+		h.mutex.Lock()
+		if err != nil {
+			h.endWatcher(w, err)
+		} else if isComplete && w.phase != phaseEnded { // the caller drops the events that come with an error
+			w.listing = nil
+		}
+	} else if w.phase == phaseLive {
+		w.readChanges(maxBytes, add)
+	}
+	if w.phase != phaseEnded {
+		if w.isNotified = false; w.listing != nil || w.firstPending != w.endPending {
+			w.scheduleNotification()
+		}
+	}
+	return w.err
+}
+
+func (w *Watcher) readChanges(maxBytes int, add func(*Event)) {
+	history := &w.hub.history
+	if w.firstPending != w.endPending && w.firstPending < history.firstSequence {
+		w.hub.config.Budget.overrunCount.Add(1)
+		w.hub.endWatcher(w, history.newCompactedError())
+		return
+	}
+	var delivered Event
+	for end := min(w.endPending, w.firstPending+maxScannedEvents); w.firstPending < end && maxBytes > 0; w.firstPending++ {
+		event, lineage := history.getEvent(w.firstPending), w.cursor.Lineage
+		w.cursor = event.Cursor
+		w.cursor.Lineage = lineage
+		if w.keys.Contains(event.Key) {
+			delivered = Event{Kind: KindChange, Key: event.Key, Data: event.Data, Cursor: w.cursor}
+			add(&delivered)
+			maxBytes -= event.getSize()
+		}
+	}
+}
+
+// Close ends the watcher, and releases its state. It may be called at any time, and more than once.
+func (w *Watcher) Close() {
+	w.hub.mutex.Lock()
+	w.isNotified = true
+	w.hub.endWatcher(w, request.ErrClosed)
+	state := w.listing
+	w.hub.mutex.Unlock()
+	if state != nil {
+		state.close(request.ErrClosed)
+	}
+}
