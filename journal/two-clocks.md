@@ -11,8 +11,8 @@ for three such rounds: the origin's, the leader's and the followers'. The rounds
 Frames leave when a write ends, or an interval after the previous frames. Writes start at least an interval apart, so on a slow disk they follow each
 other without a gap. Where a write is shorter than the interval, the frames wait for it, and a round has one write and one frame for each peer, as before.
 
-The interval is twice the least round trip, from 0.6 to 3 ms, divided by the spare cores. It is never longer than the earlier rule's, and never shorter
-than the links' queue delay. The spare cores are the idle time of the permitted cores in `/proc/stat`, limited by what `GOMAXPROCS` leaves.
+The interval is twice the least round trip, from 0.6 to 3 ms, divided by the spare cores. With a spare core it is never longer than the earlier rule's. It is never shorter
+than the links' queue delay or 0.25 ms. The spare cores are the idle time of the permitted cores in `/proc/stat`, limited by what `GOMAXPROCS` leaves.
 
 | Input that was considered | Why it is not enough |
 |---|---|
@@ -45,6 +45,7 @@ We took 0.6 ms. The price is CPU time that was idle: the six-core hosts used 8.3
 
 - **The count of calls in flight was really that of the calls since the previous frame.** A follower that sent each forward at once therefore always
   counted one, and never began to hold. The earlier rounds had hidden this. Forwards now count until they have an outcome.
+- At first the earlier rule bounded the interval on saturated hosts too. With a fast disk that is under 1 ms, and one-core hosts at 30,000/s were 96% busy.
 - The meter first took a virtual clock for a real one whenever the two happened to run at similar speeds, which made tests in virtual time depend on the machine's load.
 
 ## The client

@@ -43,7 +43,9 @@ func checkRoundSteps(t *testing.T, steps []roundStep) {
 			output.Write.Batch = &wal.Batch{}
 		}
 		if r.recordOutput(&output); !holds.Frames {
-			load := hold.Load{CallCount: step.callCount, RoundCost: 2 * time.Millisecond, RoundTrip: time.Millisecond}
+			load := hold.Load{
+				CallCount: step.callCount, RoundCost: 2 * time.Millisecond, RoundTrip: time.Millisecond, MaxInterval: time.Second,
+			}
 			r.finishSend(loop.Demand{Load: load, HasSentData: step.callCount > 0}, getOneSpareCore)
 		}
 		deadline := int(r.limitDeadline(noDeadline*microsecond) / microsecond)

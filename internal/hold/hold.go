@@ -34,11 +34,17 @@ type Load struct {
 	RoundCost, QueueDelay time.Duration
 	// RoundTrip is the least one to a majority.
 	RoundTrip time.Duration
+	// MaxInterval is the bound that the election timeout requires.
+	MaxInterval time.Duration
 }
 
 const (
 	// minPacketInterval is the interval of a host with one spare core and the cheapest packets.
 	minPacketInterval = 600 * time.Microsecond
+	// spareInterval is the interval of a host with any number of spare cores. A shorter one has saved no latency.
+	spareInterval = 250 * time.Microsecond
+	// minSpareCores keeps the divisions finite.
+	minSpareCores = 0.05
 	// minHostInterval is the shortest interval that saves more than its timer costs.
 	minHostInterval = 50 * time.Microsecond
 )
@@ -48,8 +54,12 @@ const (
 // A round trip bounds the CPU time of its packets, wherever on the machine that is spent, so rounds use a fixed share of
 // spareCores at most. See journal/two-clocks.md.
 func ComputeHostInterval(load Load, spareCores float64) time.Duration {
-	packetInterval := float64(min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)) / max(spareCores, 0.1)
-	longest := min(max(time.Duration(packetInterval), load.QueueDelay), 2*load.RoundCost, MaxInterval)
+	spareCores = max(spareCores, minSpareCores)
+	packetInterval := float64(min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)) / spareCores
+	// While a core is idle, a hold is not worth more than two rounds.
+	roundInterval := float64(2*load.RoundCost) / min(spareCores, 1)
+	longest := max(time.Duration(packetInterval), load.QueueDelay, spareInterval)
+	longest = min(longest, time.Duration(roundInterval), MaxInterval, load.MaxInterval)
 	if interval := scaleInterval(load.CallCount, longest, load.QueueDelay); interval >= minHostInterval {
 		return interval
 	}

@@ -20,7 +20,7 @@ func TestIntervalFollowsCallsInFlightAndCost(t *testing.T) {
 		"distant peers":      {1000, 30 * millisecond, MaxInterval},
 		"few calls, distant": {3, 30 * millisecond, MaxInterval / 4},
 	} {
-		if actual := ComputeHostInterval(Load{test.callCount, test.roundCost, 0, test.roundCost}, 0); actual != test.expected {
+		if actual := ComputeHostInterval(Load{test.callCount, test.roundCost, 0, test.roundCost, time.Second}, 1); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
 		}
 	}
@@ -32,14 +32,16 @@ func TestHostIntervalFollowsPacketCostAndSpareCores(t *testing.T) {
 		spareCores float64
 		expected   time.Duration
 	}{
-		"lone call":                    {Load{1, 2 * millisecond, 0, millisecond}, 0, 0},
-		"cheap packets":                {Load{100, 2 * millisecond, 0, millisecond / 20}, 1, minPacketInterval},
-		"cheap packets, saturated":     {Load{100, 2 * millisecond, 0, millisecond / 20}, 0, MaxInterval},
-		"cheap round, saturated":       {Load{100, millisecond / 4, 0, millisecond / 20}, 0, millisecond / 2},
-		"expensive packets, two cores": {Load{100, 2 * millisecond, 0, 3 * millisecond / 2}, 1, MaxInterval},
-		"distant peers, spare cores":   {Load{100, 30 * millisecond, 0, 30 * millisecond}, 6, millisecond / 2},
-		"queue in spite of idle cores": {Load{100, 2 * millisecond, millisecond, millisecond}, 6, millisecond},
-		"too short for a timer":        {Load{100, 2 * millisecond, 0, millisecond / 20}, 30, 0},
+		"lone call":                    {Load{1, 2 * millisecond, 0, millisecond, time.Second}, 0, 0},
+		"cheap packets":                {Load{100, 2 * millisecond, 0, millisecond / 20, time.Second}, 1, minPacketInterval},
+		"cheap packets, saturated":     {Load{100, 2 * millisecond, 0, millisecond / 20, time.Second}, 0, MaxInterval},
+		"cheap round, saturated":       {Load{100, millisecond / 4, 0, millisecond / 20, time.Second}, 0.25, 2 * millisecond},
+		"expensive packets, two cores": {Load{100, 2 * millisecond, 0, 3 * millisecond / 2, time.Second}, 1, MaxInterval},
+		"distant peers, spare cores":   {Load{100, 30 * millisecond, 0, 30 * millisecond, time.Second}, 6, millisecond / 2},
+		"queue in spite of idle cores": {Load{100, 2 * millisecond, millisecond, millisecond, time.Second}, 6, millisecond},
+		"many spare cores":             {Load{100, 2 * millisecond, 0, millisecond / 20, time.Second}, 30, spareInterval},
+		"short election timeout":       {Load{100, 2 * millisecond, 0, millisecond, millisecond}, 0, millisecond},
+		"too short for a timer":        {Load{2, 2 * millisecond, 0, millisecond / 20, time.Second}, 30, 0},
 	} {
 		if actual := ComputeHostInterval(test.load, test.spareCores); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
@@ -60,7 +62,7 @@ func TestIntervalFollowsTheQueueDelay(t *testing.T) {
 		"short queue": {50, usualQueueDelay, 2 * millisecond},
 		"long queue":  {50, time.Second, MaxCongestedInterval},
 	} {
-		if actual := ComputeHostInterval(Load{test.callCount, millisecond, test.queueDelay, millisecond}, 1); actual != test.expected {
+		if actual := ComputeHostInterval(Load{test.callCount, millisecond, test.queueDelay, millisecond, time.Second}, 1); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
 		}
 	}
