@@ -22,5 +22,8 @@ func (g *Group) fenceByHandle(call *request.Request) *request.Request {
 func (g *Group) fenceByContext(ctx context.Context, call *request.Request) {
 	if leadership := job.GetLeadership(ctx); leadership != nil && leadership.Group == g.supervisor.GetGroup() {
 		call.RequireTerm(leadership.Term)
+		if ctx.Err() == nil && job.HasRunEnded(ctx) { // a job that fails ends its context within the term
+			call.Abort(ErrTermEnded)
+		}
 	}
 }

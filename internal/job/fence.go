@@ -20,3 +20,12 @@ func GetLeadership(ctx context.Context) *Leadership {
 	leadership, _ := ctx.Value(leadershipKey{}).(*Leadership)
 	return leadership
 }
+
+// runKey is the context key of the *Run from whose context a context derives.
+type runKey struct{}
+
+// HasRunEnded reports whether ctx derives from the context of a run that is done, even through context.WithoutCancel.
+func HasRunEnded(ctx context.Context) bool {
+	run, isFound := ctx.Value(runKey{}).(*Run)
+	return isFound && run.Context.Err() != nil
+}

@@ -36,7 +36,7 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) er
 		Leadership: leadership, supervisor: s, done: make(chan struct{}), goroutineCount: 1,
 		label: fmt.Sprintf("%s term %d job %s", s.config.Label, leadership.Term, job.Name),
 	}
-	run.Context, run.cancel = context.WithCancelCause(leadership.context)
+	run.Context, run.cancel = context.WithCancelCause(context.WithValue(leadership.context, runKey{}, run))
 	if job.isChild {
 		// The term's context references this one until it is cancelled. A job's own handle stays valid for the term.
 		defer run.cancel(nil)
