@@ -124,6 +124,11 @@ type Stats struct {
 
 	LoopSteps, Syncs                  uint64
 	SnapshotsSaved, SnapshotsReceived uint64
+	// BackgroundBytes have been transferred within the I/O budget, and BackgroundWaitTime has been spent waiting for it.
+	// BackgroundWaiters operations wait now. BackgroundPieceBytes is what one may write between two syncs.
+	BackgroundBytes                         int64
+	BackgroundWaitTime                      time.Duration
+	BackgroundWaiters, BackgroundPieceBytes int
 	// IdentityResets counts the times that the host found its data lost, damaged, rolled back or copied.
 	IdentityResets uint64
 	// StuckJobs counts the runs that ignore their cancellation now, and JobFailures all runs that have failed.
@@ -149,11 +154,14 @@ type Stats struct {
 // Stats returns the host's counters and gauges. It never blocks.
 func (h *Host) Stats() Stats {
 	s, network := h.engine.Stats, h.engine.Transport.Stats()
+	budget := h.engine.Storage.GetBudget().GetStats()
 	stats := Stats{
 		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
 		PendingBytes: h.quota.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
+		BackgroundBytes: budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,
+		BackgroundWaiters: budget.WaitingCount, BackgroundPieceBytes: budget.PieceBytes,
 		Committed: h.quota.Outcomes[request.Committed].Load(), NotLeader: h.quota.Outcomes[request.NotLeader].Load(),
 		Unknown: h.quota.Outcomes[request.Unknown].Load(), Refused: h.quota.Refusals.Load(),
 		CommitLatency: readHistogram(&s.CommitLatency), SyncLatency: readHistogram(&s.SyncLatency),

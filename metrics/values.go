@@ -81,6 +81,10 @@ func listHostValues(s *hostSample) []value {
 		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
 		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
+		newCounter("background_io_bytes_total", s.BackgroundBytes, "Bytes transferred within the budget for background I/O."),
+		newCounter("background_io_wait_seconds_total", s.BackgroundWaitTime.Seconds(), "Time that background I/O has waited."),
+		newGauge("background_io_waiters", s.BackgroundWaiters, "Background operations that wait for the budget."),
+		newGauge("background_io_piece_bytes", s.BackgroundPieceBytes, "Bytes that background work writes between two syncs."),
 		newCounter("identity_resets_total", s.IdentityResets,
 			"Times that the host found its data lost, damaged, rolled back or copied."),
 

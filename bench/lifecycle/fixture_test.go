@@ -39,12 +39,12 @@ func openHost(b *testing.B, config termraft.Config) (*termraft.Host, string) {
 	return host, address
 }
 
-func initializeCluster(b *testing.B, host *termraft.Host) {
+func initializeCluster(b testing.TB, host *termraft.Host) {
 	require.NoError(b, host.InitCluster(b.Context()))
 }
 
 func startGroup(
-	b *testing.B, host *termraft.Host, id int, machine termraft.StateMachine, voters ...termraft.HostID,
+	b testing.TB, host *termraft.Host, id int, machine termraft.StateMachine, voters ...termraft.HostID,
 ) *termraft.Group {
 	group, err := host.StartGroup(
 		termraft.GroupConfig{ID: termraft.GroupID(id), InitialVoters: voters, StateMachine: machine})
@@ -53,7 +53,7 @@ func startGroup(
 }
 
 // callUntilSuccess repeats a call that may outlast its deadline of two election timeouts.
-func callUntilSuccess(b *testing.B, call func(context.Context) error) {
+func callUntilSuccess(b testing.TB, call func(context.Context) error) {
 	b.Helper()
 	ctx, cancel := context.WithTimeout(b.Context(), 2*time.Minute)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 )
@@ -57,8 +58,9 @@ func (e *Engine) runWriter() {
 	for write := range e.writes {
 		unmeasuredBytes += write.Batch.Len() + loop.FrameOverheadBytes
 		for backoff := minDiskBackoff.ToDuration(timeout); ; backoff = min(2*backoff, maxDiskBackoff.ToDuration(timeout)) {
-			startedAt := e.GetTime()
+			startedAt, timing := e.GetTime(), e.Storage.GetBudget().BeginLogWrite()
 			postResult := func(err error) {
+				defer e.Storage.GetBudget().EndLogWrite(timing)
 				duration := e.GetTime() - startedAt
 				e.PostEvent(loop.WriteResult{
 					Number: write.Number, Duration: duration, Err: err, IsWithdrawn: write.IsWithdrawnBy(err),
@@ -116,7 +118,7 @@ func (e *Engine) runMaintenance() {
 			close(posted)
 		}
 		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
-			err := log.Maintain()
+			err := e.Storage.GetBudget().Run(iobudget.Urgent, 0, log.Maintain)
 			if groups := log.TakeDamagedGroups(); len(groups) > 0 {
 				e.PostEvent(loop.GroupsDamaged{Groups: groups})
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/cpuload"
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -79,7 +80,7 @@ func Start(config Config) (*Engine, error) {
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth
-	e.Storage.SetPace(e.GetTime, e.config.SnapshotBytesPerSecond)
+	e.Storage.SetBudget(iobudget.New())
 	config.Transport.Deliver = e.inbox.postFrame
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }
 	config.Transport.PeerProgress = func(peer wire.HostID, lane wire.Lane) {

@@ -151,7 +151,7 @@ func (l *Loop) deleteLog(r *replica, call *request.Request) {
 	s.isLogPostponed = false
 	s.deletions = append(s.deletions, deletion{request: call, files: files})
 	r.raft.Delete()
-	r.snapshots = snapshots{isQueued: r.snapshots.isQueued}
+	r.snapshots = snapshots{lane: r.snapshots.lane}
 	r.calls.HandleLogDeleted()
 	l.markDirty(r)
 }

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -44,6 +45,7 @@ func (l *Loop) startReplayChunk(r *replica) {
 		maxBytes = l.replays.BeginRead(r.raft.GetAppendedBytes())
 		l.startTask(&task.ReadEntries{
 			Group: r.group, First: next, Last: min(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1), MaxBytes: maxBytes,
+			Priority: iobudget.Urgent, // Apply waits for it
 		})
 	}
 }

@@ -174,7 +174,7 @@ func (l *Loop) collectRequestedWork(r *replica) {
 	for _, read := range r.raft.TakeLogReads() {
 		l.queueRead(&task.ReadEntries{
 			Group: r.group, First: read.First, Last: read.Last, MaxBytes: l.config.Limits.AppendBytes,
-			ForFollower: read,
+			ForFollower: read, Priority: r.getCatchUpPriority(),
 		})
 	}
 	if offer, source := r.raft.TakeOffer(); offer != nil {

@@ -4,21 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// maxActiveSaves bounds the snapshots that a host takes at once. A save gives up its slot after half an election
-// timeout, so that a large or blocked one does not hold up the other groups.
-const maxActiveSaves = 2
-
 // snapshots schedules one replica's snapshots and compaction.
 type snapshots struct {
-	isQueued, isSaving bool
+	// lane is the one in which the replica waits, or nil.
+	lane     *saveLane
+	isSaving bool
 	// isSaveObsolete says that the state of the save in progress is being replaced.
 	isSaveObsolete bool
 	// candidate is the replica's own snapshot while that waits for its confirmation, and saved while it is on its way to the log.
@@ -60,15 +56,6 @@ type snapshots struct {
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
 	return s.compactIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil
-}
-
-type saveScheduler struct {
-	waiting fifo.Queue[*replica]
-	active  []*task.SaveSnapshot
-	// trials holds the saves that use the reserve although the host had headroom. wasTrialRunning says that one has run
-	// since the last SpaceReport, so that the next may still count its file.
-	trials          []*task.SaveSnapshot
-	wasTrialRunning bool
 }
 
 // extendCompactionToSnapshot makes the next compaction cover the log up to the current snapshot.
@@ -141,13 +128,6 @@ func (r *replica) compactLog(index uint64) {
 	}
 }
 
-func (l *Loop) scheduleSnapshot(r *replica) {
-	if s := &r.snapshots; !s.isQueued && l.canSnapshot(r) {
-		s.isQueued = true
-		l.saves.waiting.Push(r)
-	}
-}
-
 func (l *Loop) canSnapshot(r *replica) bool {
 	r.adoptBypassed()
 	s := &r.snapshots
@@ -167,41 +147,8 @@ func (r *replica) isDatabaseAhead() bool {
 	return r.applier.hasDatabase && r.applier.dispatched < r.machine.database.index
 }
 
-func (l *Loop) startSaves() {
-	scheduler := &l.saves
-	e := &l.environment
-	if scheduler.waiting.GetLength() == 0 {
-		return
-	}
-	scheduler.active = slices.DeleteFunc(scheduler.active, func(work *task.SaveSnapshot) bool {
-		return e.Now-work.StartedAt >= saveSlotTimeout.ToDuration(e.ElectionTimeout)
-	})
-	for len(scheduler.active) < maxActiveSaves && scheduler.waiting.GetLength() > 0 {
-		r := scheduler.waiting.GetItems()[0]
-		scheduler.waiting.Drop(1)
-		r.snapshots.isQueued = false
-		if !l.canSnapshot(r) {
-			continue
-		}
-		work := &task.SaveSnapshot{
-			Group: r.group, Snapshot: r.raft.DescribeSnapshot(r.applier.dispatched),
-			StartedAt: e.Now, AppendedBytes: r.countAppendedBytesUpTo(r.applier.dispatched), RepairsDamage: r.snapshots.isDamaged,
-		}
-		l.limitSnapshot(r, work)
-		work.Snapshot.File = e.DrawID()
-		work.Snapshot.IsCheckpoint = l.shouldSaveCheckpoint(r)
-		r.snapshots.isSaving = true
-		r.snapshots.isSaveObsolete = false
-		r.snapshots.isRequested = false
-		scheduler.active = append(scheduler.active, work)
-		r.applier.isCapturing = true
-		l.dispatchItem(r, task.ApplyItem{Work: work})
-	}
-}
-
 func (l *Loop) handleSnapshotSaved(work *task.SaveSnapshot) {
-	isFinished := func(other *task.SaveSnapshot) bool { return other == work }
-	l.saves.active, l.saves.trials = slices.DeleteFunc(l.saves.active, isFinished), slices.DeleteFunc(l.saves.trials, isFinished)
+	l.saves.removeSave(work)
 	r := l.findRunning(work.Group)
 	if r != nil {
 		r.snapshots.isSaving = false

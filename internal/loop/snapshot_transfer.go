@@ -3,10 +3,19 @@ package loop
 import (
 	"log/slog"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
+
+// getCatchUpPriority returns the priority of the I/O with which r supplies another replica.
+func (r *replica) getCatchUpPriority() iobudget.Priority {
+	if r.raft.LacksCaughtUpQuorum() {
+		return iobudget.Urgent
+	}
+	return iobudget.Background
+}
 
 func (l *Loop) handleOffer(r *replica, offered *wire.Snapshot, source *raft.Link) {
 	e := &l.environment
@@ -58,7 +67,7 @@ func (l *Loop) handleChunkRequest(r *replica, from *raft.Link, m wire.ChunkReque
 	r.snapshots.servedAt = l.environment.Now
 	r.raft.RecordProgress(from.Host)
 	l.queueRead(&task.ReadChunk{
-		Group: r.group, Snapshot: *current, Offset: m.Offset, Receiver: from.Host,
+		Group: r.group, Snapshot: *current, Offset: m.Offset, Receiver: from.Host, Priority: r.getCatchUpPriority(),
 		MaxBytes: int(max(1, min(m.MaxBytes, uint64(l.config.Limits.ChunkBytes)))),
 	})
 }

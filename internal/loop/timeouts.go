@@ -21,8 +21,9 @@ const (
 	// snapshotFetchTimeout is the time after its last served chunk for which a snapshot counts as being fetched. It
 	// spans several retries.
 	snapshotFetchTimeout = 3 * timing.ET
-	// saveSlotTimeout frees the slot of a slow save, so that a blocked state machine cannot stop the snapshots of other
-	// groups.
+	// saveSlotTimeout frees the slot of a save that writes nothing, and maxSaveSlotTime that of any save, so that a blocked or
+	// slow state machine cannot stop the snapshots of other groups.
+	maxSaveSlotTime = 60 * timing.ET
 	saveSlotTimeout = timing.ET / 2
 	// restoreStallTimeout ends the space charge of a restore that reads nothing, so that a blocked state machine cannot
 	// stop the restores of other groups.

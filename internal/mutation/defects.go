@@ -41,7 +41,7 @@ var protocolDefects = []defect{
 	{"withdrawn records count as stored", "raft/withdrawal.go", "r.WithdrawWrite(false)", ""},
 	{"log is not synced", "../vfs/synchronous.go", "return count, f.Sync()", "return count, nil"},
 	{"log directory is not synced", "wal/directory.go", "return d.fs.SyncDirectory(d.path)", "return nil"},
-	{"snapshot file is not synced", "snapshot/writer.go", "return w.syncFile()", "return nil"},
+	{"snapshot file is not synced", "snapshot/writer.go", "return w.handle.Sync()", "return nil"},
 	{"snapshot directory is not synced", "snapshot/writer.go", "w.store.fs.SyncDirectory(w.store.directory), ", ""},
 
 	// Replication.

@@ -55,17 +55,23 @@ func (r *Replica) IsSnapshotNeeded() bool {
 	return r.offers.neededAt != 0 && r.environment.Now-r.offers.neededAt < r.environment.ElectionTimeout
 }
 
+func (r *Replica) isCaughtUpVoter(voter wire.Member) bool {
+	f := r.leadership.findVoter(voter)
+	return voter == r.getSelf() || f != nil && r.isCaughtUp(f) && !f.link.isDiskFull
+}
+
+// LacksCaughtUpQuorum reports whether the replica leads, and can commit nothing until another one has caught up.
+func (r *Replica) LacksCaughtUpQuorum() bool {
+	return r.leadership != nil && !hasQuorum(r.membership, r.isCaughtUpVoter)
+}
+
 // ListCaughtUpQuorum returns the hosts of a leader and of its caught-up voters, or nil if they cannot commit by themselves.
 func (r *Replica) ListCaughtUpQuorum() (hosts []wire.HostID) {
-	isCaughtUp := func(voter wire.Member) bool {
-		f := r.leadership.findVoter(voter)
-		return voter == r.getSelf() || f != nil && r.isCaughtUp(f) && !f.link.isDiskFull
-	}
-	if r.leadership == nil || !hasQuorum(r.membership, isCaughtUp) {
+	if r.leadership == nil || r.LacksCaughtUpQuorum() {
 		return nil
 	}
 	for _, voter := range r.membership.Voters {
-		if isCaughtUp(voter) {
+		if r.isCaughtUpVoter(voter) {
 			hosts = append(hosts, voter.Host)
 		}
 	}

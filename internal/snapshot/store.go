@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -34,7 +35,8 @@ type Store struct {
 	directory       string
 	reserve         *reserve.File
 	logReserveBytes atomic.Int64
-	pace            Pace
+	// Budget, if it is set before the first use, schedules the writes and the removal of large files.
+	Budget *iobudget.Budget
 
 	mutex        sync.Mutex
 	readerCounts map[string]int // by path
@@ -162,7 +164,7 @@ func (s *Store) Remove(group wire.GroupID, file uint64) error {
 	}
 	if err = s.fs.Remove(path); err == nil && s.addReaders(path, 0) == 0 {
 		for size := info.Size - truncationStepBytes; size > 0 && err == nil; size -= truncationStepBytes {
-			err = errors.Join(handle.Truncate(size), handle.Sync())
+			err = s.Budget.Run(iobudget.Background, 0, func() error { return errors.Join(handle.Truncate(size), handle.Sync()) })
 		}
 	}
 	return errors.Join(err, handle.Close())

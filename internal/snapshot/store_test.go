@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -82,6 +83,9 @@ func replaceFile(t testing.TB, store *Store, file uint64, content []byte) {
 	require.NoError(t, errors.Join(err, handle.Close()))
 }
 
+// pieceBytes is the interval between the syncs of a store without a budget.
+var pieceBytes = (*iobudget.Budget)(nil).GetPieceBytes(iobudget.Background)
+
 func TestSmallPayloadStaysInline(t *testing.T) {
 	store := openTestStore(t, vfs.NewMemory(), 0)
 	for _, size := range []int{0, testInlineLimit} {
@@ -99,7 +103,7 @@ func TestSmallPayloadStaysInline(t *testing.T) {
 func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
 	for _, size := range []int{
 		testInlineLimit + 1, blockPayloadBytes - 1, blockPayloadBytes, blockPayloadBytes + 1, streamBufferBytes,
-		syncIntervalBytes, 2*syncIntervalBytes + 12345,
+		pieceBytes, 2*pieceBytes + 12345,
 	} {
 		memory, data := vfs.NewMemory(), generatePayload(size)
 		snapshot := writeSnapshot(t, openTestStore(t, memory, 0), 1, data)
@@ -127,7 +131,7 @@ func TestFinishedFileSurvivesPowerLoss(t *testing.T) {
 func TestErrorOrPowerLossAtEveryStepKeepsPreviousSnapshot(t *testing.T) {
 	original := vfs.NewMemory()
 	previous := writeSnapshot(t, openTestStore(t, original, 0), 1, generatePayload(1000))
-	data := generatePayload(syncIntervalBytes + 1000)
+	data := generatePayload(pieceBytes + 1000)
 	for failingStep, succeeded := 1, false; !succeeded; failingStep++ {
 		memory, step := original.Clone(), 0
 		store := openTestStore(t, memory, 1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -22,17 +23,19 @@ type Payload struct {
 
 // Writer receives one payload. It is not safe for concurrent use. After an error all calls fail.
 type Writer struct {
-	store         *Store
-	group         wire.GroupID
-	file          uint64
-	inlineLimit   int
-	payload       Payload
-	handle        vfs.File // nil while the payload is inline, and after Finish or Abort
-	buffer        []byte   // the encoded bytes that follow offset
-	offset        int64
-	blockStart    int // of the incomplete block in buffer
-	blockIndex    uint64
-	intervalBytes int // between two syncs; zero before measureSyncCost
+	store       *Store
+	group       wire.GroupID
+	file        uint64
+	inlineLimit int
+	payload     Payload
+	handle      vfs.File // nil while the payload is inline, and after Finish or Abort
+	buffer      []byte   // the encoded bytes that follow offset
+	offset      int64
+	blockStart  int // of the incomplete block in buffer
+	blockIndex  uint64
+	pieceBytes  int // between two syncs, or zero if the budget has yet to be asked
+	// Priority is that of the writes in the store's budget. It may change between calls.
+	Priority iobudget.Priority
 	// isLimited and creditBytes are set by LimitToSpareSpace. flushedBytes is the part of the payload before offset.
 	isLimited                 bool
 	creditBytes, flushedBytes int64
@@ -100,12 +103,10 @@ func (w *Writer) appendBlocks(data []byte) error {
 		if len(w.buffer) < w.blockStart+blockPayloadBytes {
 			break
 		}
-		if w.endBlock(); len(w.buffer) >= syncIntervalBytes && w.intervalBytes == 0 {
-			if err := w.measureSyncCost(); err != nil {
-				return err
-			}
+		if w.endBlock(); w.pieceBytes == 0 {
+			w.pieceBytes = w.store.Budget.GetPieceBytes(w.Priority)
 		}
-		if len(w.buffer) >= max(w.intervalBytes, syncIntervalBytes) {
+		if len(w.buffer)+blockBytes/2 >= w.pieceBytes {
 			if err := w.flushBuffer(); err != nil {
 				return err
 			}
@@ -130,13 +131,15 @@ func (w *Writer) flushBuffer() error {
 	}
 	w.flushedBytes = payloadBytes
 	w.store.recordPayloadSize(w.group, w.file, payloadSize{byteCount: payloadBytes})
-	err := w.store.runWrite(len(w.buffer), func() error {
-		if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
-			return err
-		}
-		return w.syncFile()
+	err := w.store.Budget.Run(w.Priority, len(w.buffer), func() error {
+		return w.store.runWrite(len(w.buffer), func() error {
+			if _, err := w.handle.WriteAt(w.buffer, w.offset); err != nil {
+				return err
+			}
+			return w.handle.Sync()
+		})
 	})
-	w.offset, w.buffer, w.blockStart = end, w.buffer[:0], 0
+	w.offset, w.buffer, w.blockStart, w.pieceBytes = end, w.buffer[:0], 0, 0
 	return err
 }
 

@@ -9,9 +9,9 @@ import (
 	"io"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -73,18 +73,25 @@ func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
 	return log, stored, err
 }
 
-// SetPace tells the writers of snapshot files the rate that Throttle allows. It must precede Run.
-func (s *Storage) SetPace(getTime func() time.Duration, bytesPerSecond int) {
-	s.snapshots.SetPace(snapshot.Pace{GetTime: getTime, BytesPerSecond: bytesPerSecond})
-}
+// SetBudget makes all background I/O use budget. It must precede Run.
+func (s *Storage) SetBudget(budget *iobudget.Budget) { s.snapshots.Budget = budget }
+
+// GetBudget returns the argument of SetBudget, or nil.
+func (s *Storage) GetBudget() *iobudget.Budget { return s.snapshots.Budget }
 
 // Run carries out work and fills in its result.
 func (s *Storage) Run(work task.Task) {
 	switch work := work.(type) {
 	case *task.ReadEntries:
-		work.Entries, work.Err = s.Log.ReadEntries(work.Group.ID, work.First, work.Last, work.MaxBytes)
+		work.Err = s.runRead(work.Priority, func() (err error) {
+			work.Entries, err = s.Log.ReadEntries(work.Group.ID, work.First, work.Last, work.MaxBytes)
+			return err
+		})
 	case *task.ReadChunk:
-		work.Data, work.Err = s.readChunk(work)
+		work.Err = s.runRead(work.Priority, func() (err error) {
+			work.Data, err = s.readChunk(work)
+			return err
+		})
 	case *task.WriteChunk:
 		work.Err = s.writeChunk(work)
 	case *task.SaveSnapshot:
@@ -96,6 +103,11 @@ func (s *Storage) Run(work task.Task) {
 			work.Err = s.snapshots.Remove(work.Group, work.File)
 		}
 	}
+}
+
+// runRead gives read a slot, but no size: the loop bounds its bytes, which the page cache usually has.
+func (s *Storage) runRead(priority iobudget.Priority, read func() error) error {
+	return s.GetBudget().Run(priority, 0, read)
 }
 
 func (s *Storage) readInline(group wire.GroupID, expected *wire.Snapshot) ([]byte, error) {
@@ -166,6 +178,7 @@ func (s *Storage) saveSnapshot(work *task.SaveSnapshot) error {
 	writer := &throttledWriter{
 		storage: s, group: work.Group, writer: s.snapshots.NewWriter(work.Group.ID, work.Snapshot.File, s.inlineBytes),
 	}
+	writer.writer.Priority = work.Priority
 	if work.IsLimitedToSpareSpace {
 		writer.writer.LimitToSpareSpace(work.CreditBytes)
 	}
@@ -202,6 +215,7 @@ func (s *Storage) writeChunk(work *task.WriteChunk) error {
 	if work.Writer == nil {
 		work.Writer = s.snapshots.NewWriter(work.Group, work.Snapshot.File, s.inlineBytes)
 	}
+	work.Writer.Priority = work.Priority
 	expected := work.Snapshot
 	var err error
 	for _, part := range work.Parts {

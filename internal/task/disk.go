@@ -2,8 +2,8 @@ package task
 
 import (
 	"io"
-	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -15,6 +15,7 @@ type ReadEntries struct {
 	First, Last uint64
 	MaxBytes    int
 	ForFollower raft.LogRead // zero if the entries are for the state machine
+	Priority    iobudget.Priority
 
 	Entries []wire.Entry
 	Err     error
@@ -26,6 +27,7 @@ type ReadChunk struct {
 	Snapshot wire.Snapshot
 	Offset   uint64
 	MaxBytes int
+	Priority iobudget.Priority
 	Data     []byte
 	Err      error
 
@@ -39,6 +41,7 @@ type WriteChunk struct {
 	Snapshot wire.Snapshot
 	Parts    [][]byte
 	IsLast   bool
+	Priority iobudget.Priority
 	Writer   *snapshot.Writer
 	Inline   []byte
 	Err      error
@@ -49,6 +52,7 @@ type WriteChunk struct {
 type SaveSnapshot struct {
 	Group    *Group
 	Snapshot wire.Snapshot
+	Priority iobudget.Priority
 	View     io.WriterTo
 	Inline   []byte
 	Err      error
@@ -62,7 +66,6 @@ type SaveSnapshot struct {
 	CreditBytes           int64
 
 	// The remaining fields record the state of the loop at the start of the task. Workers leave them alone.
-	StartedAt     time.Duration
 	AppendedBytes uint64
 	RepairsDamage bool
 }

@@ -54,6 +54,9 @@ type Volume struct {
 // New returns an idle volume.
 func New(config Config) *Volume { return &Volume{config: config, sleep: blockThread} }
 
+// NewVirtual is New for testing/synctest, whose clock does not advance during a system call.
+func NewVirtual(config Config) *Volume { return &Volume{config: config, sleep: time.Sleep} }
+
 // SetSmallSyncSleep makes each sync of at most maxBytes wait by calling sleep. Call it before the volume is used.
 func (v *Volume) SetSmallSyncSleep(maxBytes int64, sleep func(time.Duration)) {
 	v.maxSmallSyncBytes, v.smallSyncSleep = maxBytes, sleep

@@ -1,0 +1,106 @@
+package iobudget
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
+)
+
+// workload is a log and some background writers on an emulated volume, in virtual time.
+type workload struct {
+	budget *Budget
+	device atomic.Pointer[volume.Volume]
+}
+
+func newVolume(syncDuration time.Duration, mebibytesPerSecond float64) *volume.Volume {
+	return volume.NewVirtual(volume.Config{SyncDuration: syncDuration, SyncJitter: syncDuration, BytesPerSecond: mebibytesPerSecond * (1 << 20)})
+}
+
+func (w *workload) writeAndSync(byteCount int) error {
+	file := w.device.Load().NewFile()
+	file.RecordWrite(0, byteCount)
+	return file.Sync(func() error { return nil })
+}
+
+// measure runs for duration, and returns the p99 of the log's writes and the background's MiB/s. The log pauses for
+// logInterval after each write.
+func (w *workload) measure(duration, logInterval time.Duration, writerCount int) (p99 time.Duration, rate float64) {
+	endAt, initialBytes := time.Now().Add(duration), w.budget.GetStats().TransferredBytes
+	var writers sync.WaitGroup
+	for range writerCount {
+		writers.Go(func() {
+			for time.Now().Before(endAt) {
+				byteCount := w.budget.GetPieceBytes(Background)
+				_ = w.budget.Run(Background, byteCount, func() error { return w.writeAndSync(byteCount) })
+			}
+		})
+	}
+	var latencies histogram.Histogram
+	for ; time.Now().Before(endAt); time.Sleep(logInterval) {
+		write := w.budget.BeginLogWrite()
+		_ = w.writeAndSync(8 << 10)
+		w.budget.EndLogWrite(write)
+		latencies.AddRequest(time.Since(write.startedAt), true)
+	}
+	writers.Wait()
+	time.Sleep(slotTimeout) // a probe's timer
+	return latencies.ComputeQuantile(0.99, 0), float64(w.budget.GetStats().TransferredBytes-initialBytes) / (1 << 20) / duration.Seconds()
+}
+
+// One budget passes through all volumes, so each also tests the adaptation to a change.
+func TestBackgroundWorkFillsAVolumeWithoutDelayingTheLog(t *testing.T) {
+	for _, logInterval := range []time.Duration{0, 20 * time.Millisecond} {
+		for _, writerCount := range []int{1, 59} {
+			synctest.Test(t, func(t *testing.T) {
+				w := &workload{budget: New()}
+				for _, device := range []struct {
+					syncDuration       time.Duration
+					mebibytesPerSecond float64
+				}{{time.Millisecond, 125}, {time.Millisecond, 1000}, {2 * time.Millisecond, 30}, {10 * time.Millisecond, 125}} {
+					w.device.Store(newVolume(device.syncDuration, device.mebibytesPerSecond))
+					w.measure(20*time.Second, logInterval, writerCount)
+					p99, rate := w.measure(10*time.Second, logInterval, writerCount)
+					t.Logf("%v, %d writers, %+v: p99 is %v at %.0f MiB/s", logInterval, writerCount, device, p99, rate)
+					if calmP99 := 2 * device.syncDuration; p99 > 3*calmP99 || rate < device.mebibytesPerSecond/2 {
+						t.Errorf("expected a p99 of at most %v, and half of the bandwidth", 3*calmP99)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestPiecesGrowWhileTheLogIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &workload{budget: New()}
+		w.device.Store(newVolume(4*time.Millisecond, 500))
+		if _, rate := w.measure(10*time.Second, 10*time.Second, 1); rate < 400 {
+			t.Errorf("the rate is %.0f MiB/s, expected at least 400", rate)
+		}
+	})
+}
+
+func TestBlockedSlotsDelayOnlyBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, unblocked := New(), make(chan struct{})
+		defer close(unblocked)
+		for range slotCount {
+			go budget.Run(Background, 1, func() error { <-unblocked; return nil }) //nolint:errcheck // it returns nil
+		}
+		synctest.Wait()
+		for priority, expectedWait := range map[Priority]time.Duration{Urgent: 0, Background: slotTimeout} {
+			startedAt := time.Now()
+			if _ = budget.Run(priority, 1, func() error { return nil }); time.Since(startedAt) != expectedWait {
+				t.Errorf("priority %d has waited for %v, expected %v", priority, time.Since(startedAt), expectedWait)
+			}
+		}
+		if stats := budget.GetStats(); stats.WaitingCount != 0 || stats.WaitTime != slotTimeout {
+			t.Errorf("the stats are %+v, expected no waiter and a WaitTime of %v", stats, slotTimeout)
+		}
+	})
+}
