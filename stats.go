@@ -102,6 +102,8 @@ type Stats struct {
 	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
+	// QueriedReads is the number of read requests that wait for the answers of other hosts. Concurrent reads of a group share one.
+	QueriedReads int64
 	// SessionValueBytes is the used part of [Config].MaxSessionValueBytes. SessionValuesEvicted counts the values that
 	// this limit has dropped.
 	SessionValueBytes    int64
@@ -158,7 +160,8 @@ func (h *Host) Stats() Stats {
 	stats := Stats{
 		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
 		PendingBytes: h.quota.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
-		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
+		QueriedReads: s.QueriedReads.Load(),
+		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
 		BackgroundBytes: budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,
 		BackgroundWaiters: budget.WaitingCount, BackgroundPieceBytes: budget.PieceBytes,

@@ -3,8 +3,8 @@
 ## Problem
 
 Each group sends its own heartbeats and read rounds. The planned design lets one exchange between two hosts serve all their
-groups, and lets idle groups sleep. Its draft had been corrected only by reading. [support.pml](../spec/support.pml) checks the reads,
-and [sleep.pml](../spec/sleep.pml) the wake-ups. The design is not built yet.
+groups, and lets idle groups sleep. Its draft had been corrected only by reading. `spec/support.pml` checked the reads,
+and [sleep.pml](../spec/sleep.pml) the wake-ups. The reads were [built without support sets](read-queries.md), and their model was removed.
 
 A follower's host *supports* a leader's host for a set of (group, term, replica id). A *withdrawal* takes one group out, and has a
 number. A *probe* asks a host for its boot and its last number, which confirms all groups in the set at once.

@@ -79,6 +79,7 @@ func listHostValues(s *hostSample) []value {
 		newGauge("disk_capacity_bytes", s.DiskCapacityBytes, "Size of the data directory's volume; 0 if unknown."),
 		newGauge("log_disk_bytes", s.DiskBytes, "Size of the write-ahead log's files."),
 		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
+		newGauge("queried_reads", s.QueriedReads, "Read requests that wait for the answers of other hosts."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
 		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
 		newCounter("background_io_bytes_total", s.BackgroundBytes, "Bytes transferred within the budget for background I/O."),

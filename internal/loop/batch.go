@@ -31,6 +31,7 @@ func (l *Loop) finishBatches() {
 	l.environment.ReportCommits()
 	if !l.holds.Frames {
 		l.environment.SealBatches()
+		l.environment.SealReadQuery()
 	}
 	if l.environment.HasPostponedMessages() {
 		l.scheduleCommitNotices()

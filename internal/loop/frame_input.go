@@ -89,6 +89,10 @@ func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
 				l.handleBatchMessage(p.Link)
 			}
+		case l.envelope.Kind.IsReadQuery():
+			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
+				l.handleReadQueryMessage(p.Link)
+			}
 		case l.peers.SharesIncarnation(p) || l.admitUninitialized(p):
 			l.handleMessage(p.Link)
 		}

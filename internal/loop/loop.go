@@ -81,7 +81,8 @@ func GetDefaultLimits(memoryBytes, snapshotLogBytes int) Limits {
 		Limits: raft.Limits{
 			AppendBytes: batchBytes / 16, GroupWindowBytes: 4 << 20, FrameBytes: batchBytes / 8, MemoryBytes: memoryBytes,
 			// A host that catches up holds several copies of each link's window.
-			LinkWindowBytes: min(max(memoryBytes/4, 1<<20), 16<<20),
+			LinkWindowBytes:  min(max(memoryBytes/4, 1<<20), 16<<20),
+			QueriedReadCount: 64 << 10,
 		},
 		BatchBytes: batchBytes, ChunkBytes: 1 << 20,
 		SnapshotLogBytes: snapshotLogBytes, RetainedLogBytes: 64 << 20,

@@ -16,6 +16,8 @@ type Stats struct {
 	CommitLatency, SyncLatency health.Histogram
 	// MemoryBytes is the size of the entries in memory, and InflightBytes that of the unacknowledged appends.
 	Leaders, MemoryBytes, InflightBytes atomic.Int64
+	// QueriedReads is the number of read requests that wait for the answers of other hosts.
+	QueriedReads atomic.Int64
 	// Handovers counts, on a draining host, the leaderships that another replica could take over.
 	Handovers atomic.Int64
 	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
@@ -47,6 +49,7 @@ func (l *Loop) publishStats() {
 	}
 	if hasTicked {
 		l.logElections()
+		s.QueriedReads.Store(int64(e.CountQueriedReads()))
 		inflightBytes := 0
 		for _, link := range e.RecentLinks {
 			inflightBytes += link.GetInflightBytes()

@@ -171,6 +171,7 @@ func (l *Loop) tick() {
 	l.planHeartbeats()
 	l.dropStaleReads()
 	e.TickBatches()
+	e.ExpireReadQueries()
 	l.restartHousekeeping()
 	for i, r := range l.running {
 		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0

@@ -8,7 +8,7 @@ var defects = slices.Concat(
 	congestionDefects, recoveryDefects,
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
 	partialWriteDefects, placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
-	callDefects,
+	callDefects, livenessDefects,
 )
 
 var protocolDefects = []defect{

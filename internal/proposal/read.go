@@ -9,7 +9,7 @@ import (
 // reads holds a replica's linearizable reads, and the other calls that wait for an index to be applied.
 type reads struct {
 	unconfirmed fifo.Queue[unconfirmedRead] // in order of arrival
-	waiters     fifo.Queue[indexWaiter]
+	waiters     fifo.Queue[readWaiter]
 	// term is the term of the last read request. Zero makes the next flush send one again.
 	term uint64
 	// sequenceAtHousekeeping is the last attempt sequence at the previous housekeeping. A request up to it that is
@@ -25,6 +25,12 @@ type unconfirmedRead struct {
 	sequence uint64 // of the first such request, or zero
 }
 
+// readWaiter is a call that waits until index is applied. term is raft.ConfirmedRead.Term, or zero for a caller's index.
+type readWaiter struct {
+	request     *request.Request
+	index, term uint64
+}
+
 // dispatchReads sends one request for all reads that have none, or whose request may have been lost.
 func (t *Tracker) dispatchReads() {
 	items := t.reads.unconfirmed.GetItems()
@@ -34,15 +40,19 @@ func (t *Tracker) dispatchReads() {
 	if items[len(items)-1].sequence != 0 && t.reads.term == t.raft.GetTerm() {
 		return // every read has a request in this term
 	}
+	isRepeated := items[0].sequence != 0 && t.reads.term != t.raft.GetTerm()
 	id := t.newAttemptID()
 	for i := len(items) - 1; i >= 0 && items[i].sequence == 0; i-- {
 		items[i].sequence = id.Sequence
 	}
 	t.reads.term = t.raft.GetTerm()
-	if t.isAwaitingPin() {
+	switch {
+	case t.isAwaitingPin():
 		t.raft.RequestReadAndPin(id) // its answer may replace that of the operation's own request
-	} else {
-		t.raft.RequestRead(id)
+	case isRepeated:
+		t.raft.RequestRead(id) // the leader may reach voters that this host cannot
+	default:
+		t.raft.QueryRead(id)
 	}
 }
 
@@ -52,11 +62,11 @@ func (t *Tracker) confirmReads(isStatePartial bool) {
 	if response.ID.Boot != t.host.Environment.Boot {
 		return
 	}
-	t.reads.confirmedSequence = response.ID.Sequence
+	t.reads.confirmedSequence = max(t.reads.confirmedSequence, response.ID.Sequence)
 	items := t.reads.unconfirmed.GetItems()
 	count := 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {
-		t.awaitIndex(items[count].request, response.Index, isStatePartial)
+		t.awaitIndex(readWaiter{request: items[count].request, index: response.Index, term: response.Term}, isStatePartial)
 	}
 	t.reads.unconfirmed.Drop(count)
 }
@@ -69,16 +79,19 @@ func (t *Tracker) detectLostReads() {
 	t.reads.sequenceAtHousekeeping = t.host.attemptCount
 }
 
-// awaitIndex completes call once index is applied.
-func (t *Tracker) awaitIndex(call *request.Request, index uint64, isStatePartial bool) {
-	if waiter := (indexWaiter{request: call, index: index}); isStatePartial || t.completeUnlessWaiting(&waiter) {
+// awaitIndex completes the call of waiter once its index is applied.
+func (t *Tracker) awaitIndex(waiter readWaiter, isStatePartial bool) {
+	if isStatePartial || t.completeUnlessWaiting(&waiter) {
 		t.reads.waiters.Push(waiter)
 	}
 }
 
 // completeUnlessWaiting completes and releases the call if its index is applied. It reports whether the call is still
 // waiting.
-func (t *Tracker) completeUnlessWaiting(waiter *indexWaiter) bool {
+func (t *Tracker) completeUnlessWaiting(waiter *readWaiter) bool {
+	if commit := t.raft.GetCommit(); waiter.term != 0 && waiter.index > commit && t.raft.GetCommitTerm() > waiter.term {
+		waiter.index = commit // the later leader's log may end before the index
+	}
 	if waiter.index > t.raft.GetApplied() {
 		return true
 	}

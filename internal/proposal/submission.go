@@ -27,7 +27,7 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 	case faults.AssertionErr != nil && call.Kind != request.KindSnapshot:
 		call.Abort(faults.AssertionErr)
 	case call.Kind == request.KindWaitApplied:
-		t.awaitIndex(call, call.Argument, faults.IsStatePartial)
+		t.awaitIndex(readWaiter{request: call, index: call.Argument}, faults.IsStatePartial)
 	case call.Kind == request.KindSnapshot:
 		t.addOperation(call)
 	case t.raft.IsRemoved():
@@ -90,7 +90,7 @@ func (t *Tracker) abortAfterRemoval() {
 	}
 	t.proposals.filterWaiting(abort)
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
-	t.reads.waiters.Filter(func(item *indexWaiter) bool {
+	t.reads.waiters.Filter(func(item *readWaiter) bool {
 		return item.request.Kind != request.KindRead || item.index <= t.raft.GetCommit() || abort(item.request)
 	})
 }
@@ -98,7 +98,7 @@ func (t *Tracker) abortAfterRemoval() {
 // filterReadsAndOperations drops the calls, other than proposals, for which keep returns false.
 func (t *Tracker) filterReadsAndOperations(keep func(*request.Request) bool) {
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return keep(item.request) })
-	t.reads.waiters.Filter(func(item *indexWaiter) bool { return keep(item.request) })
+	t.reads.waiters.Filter(func(item *readWaiter) bool { return keep(item.request) })
 	t.operations.Filter(func(item *operation) bool { return keep(item.request) })
 }
 

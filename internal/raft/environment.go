@@ -25,6 +25,8 @@ type Limits struct {
 	// small entries. Otherwise the size follows the duration of a sync.
 	PieceBytes  int
 	MemoryBytes int // entries that all replicas of the host hold in memory
+	// QueriedReadCount bounds the read requests that wait for the answers to a query. Further ones take the leader's round.
+	QueriedReadCount int
 }
 
 // Environment is the state that all replicas of a host share. The event loop owns it.
@@ -89,6 +91,7 @@ type Environment struct {
 	sender   batchSender
 	receiver batchReceiver
 	buffers  entryBuffers
+	querier  readQuerier
 	// newCallCount and arrivalCount, of the calls in received batches, begin at the last TakeCallCount. readCount is the
 	// number of the leaders' pending reads.
 	newCallCount, arrivalCount, readCount int
@@ -102,7 +105,7 @@ func (e *Environment) CountNewCall() { e.newCallCount++ }
 // TakeCallCount returns a lower bound of the calls in flight that this host serves. A lone call counts as one, even if
 // it has many entries. The new calls may be among the undecided records and reads, so those two are not added.
 func (e *Environment) TakeCallCount() int {
-	count := max(e.sender.undecidedCount+e.readCount, e.newCallCount) + e.arrivalCount
+	count := max(e.sender.undecidedCount+e.readCount+e.querier.readCount, e.newCallCount) + e.arrivalCount
 	e.arrivalCount, e.newCallCount = 0, 0
 	return max(count, e.ForwardedCount)
 }
@@ -183,6 +186,8 @@ type Link struct {
 	isDiskFull          bool
 	speaksProtocol6     bool
 	batchAt             time.Duration // when the latest wire.Batch arrived
+	// awaitedBatchEnd is the number of the first batch whose commit no read on the peer is known to wait for.
+	awaitedBatchEnd uint64
 }
 
 // Enqueue adds link to Outgoing.

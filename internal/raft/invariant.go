@@ -36,7 +36,7 @@ func (r *Replica) halt(err error) {
 	r.grant = grant{}
 	r.timer = electionTimer{deadline: Never}
 	r.offer = nil
-	r.confirmedRead = wire.ReadResponse{}
+	r.confirmedRead = ConfirmedRead{}
 	// The stored commit index lags. After a restart, a leader could truncate the committed entries above it.
 	r.commitDirty = r.commit > r.log.base.Index
 }

@@ -29,9 +29,9 @@ func (r *Replica) TakeSnapshotRequest() bool {
 }
 
 // TakeConfirmedRead returns the latest confirmation of a RequestRead since the last call, or the zero value.
-func (r *Replica) TakeConfirmedRead() wire.ReadResponse {
+func (r *Replica) TakeConfirmedRead() ConfirmedRead {
 	response := r.confirmedRead
-	r.confirmedRead = wire.ReadResponse{}
+	r.confirmedRead = ConfirmedRead{}
 	return response
 }
 

@@ -25,7 +25,14 @@ type pendingRead struct {
 	exposed   uint64 // readQueue.exposed at that time
 }
 
-// RequestRead asks the leader, which must be known, for a read index. The answer appears in ConfirmedRead.
+// ConfirmedRead gives an index that covers every entry that had a result before the request with ID. The index may be
+// uncommitted. Once an entry of a term after Term has committed, that entry covers them as well.
+type ConfirmedRead struct {
+	ID          wire.AttemptID
+	Index, Term uint64
+}
+
+// RequestRead asks the leader, which must be known, for a read index. The answer appears in TakeConfirmedRead.
 func (r *Replica) RequestRead(id wire.AttemptID) {
 	if r.leadership != nil {
 		r.queueRead(nil, id)
@@ -54,11 +61,28 @@ func (r *Replica) queueRead(requester *follower, id wire.AttemptID) {
 }
 
 func (r *Replica) handleReadResponse(m wire.ReadResponse) {
-	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(wire.Position{Index: m.Index, Term: r.state.Term}) {
-		return
+	if r.assertTermStarts(m.Starts) && r.followReadCommit(m.Index) {
+		r.confirmRead(ConfirmedRead{ID: m.ID, Index: m.Index, Term: r.state.Term})
 	}
-	r.followCommit(m.Index)
-	r.confirmedRead = m
+}
+
+// followReadCommit takes the commit index of a leader that has committed in its term. It reports false after a halt.
+func (r *Replica) followReadCommit(commit uint64) bool {
+	isCompatible := r.assertCompatible(wire.Position{Index: commit, Term: r.state.Term})
+	if isCompatible {
+		r.followCommit(commit)
+	}
+	if !isCompatible || r.commit > r.checked.commit {
+		r.requestFlush()
+	}
+	return isCompatible
+}
+
+// confirmRead keeps the confirmation of the latest request, which serves the reads of the earlier ones too.
+func (r *Replica) confirmRead(read ConfirmedRead) {
+	if last := r.confirmedRead.ID; read.ID.Boot != last.Boot || read.ID.Sequence > last.Sequence {
+		r.confirmedRead = read
+	}
 }
 
 // startRound asks every follower to confirm the leadership.
@@ -104,12 +128,11 @@ func (r *Replica) flushReads() {
 		if read.exposed > r.commit {
 			break
 		}
-		response := wire.ReadResponse{ID: read.id, Index: r.commit}
 		if f := read.requester; f != nil {
-			response.Starts = r.listTermStarts(f, r.state.Term)
+			response := wire.ReadResponse{ID: read.id, Index: r.commit, Starts: r.listTermStarts(f, r.state.Term)}
 			SendTo(r, f.link, f.replica, wire.LaneData, response)
 		} else {
-			r.confirmedRead = response
+			r.confirmRead(ConfirmedRead{ID: read.id, Index: r.commit, Term: r.state.Term})
 		}
 	}
 	r.environment.readCount -= count

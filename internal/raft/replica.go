@@ -69,7 +69,7 @@ type Replica struct {
 	// offerSource is the host that has offered offer.
 	offerSource *Link
 	// confirmedRead is the latest confirmation of a RequestRead call.
-	confirmedRead wire.ReadResponse
+	confirmedRead ConfirmedRead
 	// confirmedRedundancy is the id of the latest RequestRedundancyCheck call that has passed.
 	confirmedRedundancy wire.AttemptID
 	// termStarts holds the known starts of the latest terms of the log, in ascending order.

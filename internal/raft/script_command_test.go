@@ -81,7 +81,7 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 	// add-non-voter host=N proposes to add or demote a host.
 	"add-non-voter": func(s *script, h *scriptHost) { s.proposeChange(h, wire.ChangeAddNonVoter) },
 	"read": func(s *script, h *scriptHost) {
-		h.replica.confirmedRead = wire.ReadResponse{}
+		h.replica.confirmedRead = ConfirmedRead{}
 		h.replica.RequestRead(s.newRequestID())
 	},
 	"check-redundancy": func(s *script, h *scriptHost) {

@@ -158,7 +158,7 @@ func (e *Environment) reportCommit(b *sentBatch) {
 		}
 	}
 	for i, link := range b.links {
-		e.sendCommitReport(link, report, b.awaitedBy&(1<<i) != 0)
+		e.sendCommitReport(link, report, b.awaitedBy&(1<<i) != 0 || b.number < link.awaitedBatchEnd)
 	}
 	e.sender.excluded = report.Excluded
 	b.isReported = true

@@ -44,7 +44,8 @@ func TestOriginCommitsBeforeItsLeaderAndSurvivesIt(t *testing.T) {
 }
 
 func TestReadWaitsForAnEntryThatAnOriginMayHaveCommitted(t *testing.T) {
-	runBatchScript(t, getBatchSettings(5), func(s *script) {
+	runReadScript(t, getBatchSettings(5), batchSeedCount, func(s *script) {
+		s.startBatches()
 		held := s.holdAcknowledgements(1, 2, 3, 4, 5)
 		s.commitThroughOrigin()
 		reads := []*call{s.submitRead(1), s.submitRead(3)}

@@ -71,7 +71,8 @@ func removeCatalogMessages(frame []byte) []byte {
 	for decoder := wire.NewDecoder(messages); decoder.Len() > 0; {
 		var envelope wire.Envelope
 		start := len(messages) - decoder.Len()
-		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup || envelope.Kind.IsBatch() {
+		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup || envelope.Kind.IsBatch() ||
+			envelope.Kind.IsReadQuery() {
 			kept = append(kept, messages[start:len(messages)-decoder.Len()]...)
 		}
 	}

@@ -154,7 +154,7 @@ func TestF13_PowerLossAtEveryIOStep(t *testing.T) {
 
 // Replies to an earlier confirmation round arrive, twice, at a leader that was paused and replaced meanwhile.
 func TestF14_OldRepliesConfirmNoLaterRead(t *testing.T) {
-	runScript(t, getScriptSettings(3), 5, func(s *script) {
+	runReadScript(t, getScriptSettings(3), 5, func(s *script) {
 		replies := s.holdFrames(func(m message) bool { return m.receiver == 1 })
 		s.submitRead(1)
 		s.runFor(10 * time.Millisecond)
@@ -176,8 +176,10 @@ func TestF14_OldRepliesConfirmNoLaterRead(t *testing.T) {
 
 // The leader's answer to a follower's first read arrives after a write and a second read.
 func TestF14_OldResponseServesNoLaterRead(t *testing.T) {
-	runScript(t, getScriptSettings(3), 3, func(s *script) {
-		responses := s.holdFrames(func(m message) bool { return m.Kind == wire.KindReadResponse })
+	runReadScript(t, getScriptSettings(3), 3, func(s *script) {
+		responses := s.holdFrames(func(m message) bool {
+			return m.Kind == wire.KindReadResponse || m.Kind == wire.KindReadAnswer && m.sender == 1
+		})
 		first := s.submitRead(3)
 		s.waitUntil(electionTimeout, "the response", func() bool { return len(responses.frames) > 0 })
 		s.cutRoutes(3, 1)
@@ -193,7 +195,7 @@ func TestF14_OldResponseServesNoLaterRead(t *testing.T) {
 
 // A new leader has a quorum for a read before it has learned that its predecessor's last entry is committed.
 func TestF14_NewLeaderCommitsBeforeItReads(t *testing.T) {
-	runScript(t, getScriptSettings(3), 3, func(s *script) {
+	runReadScript(t, getScriptSettings(3), 3, func(s *script) {
 		lost := s.holdFrames(func(m message) bool {
 			return m.Kind == wire.KindCommitNotice || m.Kind == wire.KindHeartbeat
 		})

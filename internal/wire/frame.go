@@ -207,3 +207,9 @@ const (
 	KindBatchOrigins
 	KindBatchStored
 )
+
+// The message kinds that need the finalization of protocol version 6, and concern the liveness of many groups.
+const (
+	KindReadQuery MessageKind = iota + 48
+	KindReadAnswer
+)

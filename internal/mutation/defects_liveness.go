@@ -1,0 +1,19 @@
+package main
+
+var livenessDefects = []defect{
+	// Read queries.
+	{"query is confirmed in any term", "raft/read_query.go", "check.Term != r.state.Term || ", ""},
+	{"query is confirmed by any replica id", "raft/read_query.go", " || check.Voter != uint64(r.state.Replica)^r.lineage", ""},
+	{"query counts an outdated membership", "raft/read_query.go", "check.MembershipIndex != r.membership.Position.Index", "false"},
+	{"query needs no majority", "raft/read_query.go", "len(r.membership.Voters)/2 + 1,", "len(r.membership.Voters) / 2,"},
+	{"query counts a non-voter", "raft/read_query.go", "\t\tif voter == r.getSelf() {\n\t\t\tread.missingCount--",
+		"if voter == r.getSelf() || !r.IsVoter() && voter == r.membership.Voters[1] {\nread.missingCount--"},
+	{"query counts an answer twice", "raft/read_query.go", "recipient.link = nil", ""},
+	{"answer confirms a later query", "raft/read_query.go", "x.sentCount++", ""},
+	{"query needs no index", "raft/read_query.go", " || read.Index == 0", ""},
+	{"query misses an origin's commit", "raft/read_query.go", "max(r.commit, r.leadership.reads.exposed)", "r.commit"},
+	{"query precedes the term's first commit", "raft/read_query.go", " && r.GetCommitTerm() == r.state.Term", ""},
+	{"read index counts as committed", "raft/read_query.go", "r.followReadCommit(result.Commit)", "r.followReadCommit(result.Index)"},
+	{"read waits for an index that the next leader lacks", "proposal/read.go", "waiter.index = commit", ""},
+	{"repeated read avoids the leader's round", "proposal/read.go", "case isRepeated:", "case isRepeated && false:"},
+}

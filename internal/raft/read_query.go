@@ -1,0 +1,286 @@
+package raft
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// A read in term T needs two facts from after its arrival, in either order: the index of the leader of T, and a majority
+// of that leader's voters that is still in T. So the reading host, whether it leads or not, asks all voters at once, and
+// is done after one round trip. One query for each host carries the reads of all groups, and changes no state there.
+//
+// A read that a voter refuses, or that is repeated, takes the leader's round in read.go. See spec/query.pml and
+// journal/read-queries.md.
+
+// maxReadsPerQuery bounds the size of a message.
+const maxReadsPerQuery = 1024
+
+// readQuerier holds the queries of a host until their reads are confirmed.
+type readQuerier struct {
+	open  *readQuery // nil unless a read has been added since the last SealReadQuery
+	sent  map[uint64]*readQuery
+	spare []*readQuery
+	// sentCount is the number of queries so far, and readCount that of the unconfirmed reads in open and sent.
+	sentCount uint64
+	readCount int
+	results   []byte // scratch space
+}
+
+type readQuery struct {
+	sentAt           time.Duration
+	reads            []queriedRead
+	recipients       []queryRecipient
+	unconfirmedCount int
+}
+
+type queryRecipient struct {
+	link   *Link // nil once it has answered
+	checks []byte
+	// readIndexes holds the index in readQuery.reads of each check.
+	readIndexes []int32
+}
+
+type queriedRead struct {
+	replica    *Replica // nil once the read is confirmed
+	membership *wire.Membership
+	// The Index of ConfirmedRead is zero until the leader has answered.
+	ConfirmedRead
+	// missingCount is the number of voters that the majority still lacks.
+	missingCount int
+	hasFallback  bool
+}
+
+// QueryRead is RequestRead in one round trip, where the state of the group allows that.
+func (r *Replica) QueryRead(id wire.AttemptID) {
+	e := r.environment
+	if !r.canQueryRead() {
+		r.RequestRead(id)
+		return
+	}
+	x := &e.querier
+	if x.open == nil {
+		x.open = takeSpare(&x.spare)
+	}
+	q := x.open
+	read := queriedRead{
+		replica: r, membership: r.membership, ConfirmedRead: ConfirmedRead{ID: id, Term: r.state.Term},
+		missingCount: len(r.membership.Voters)/2 + 1,
+	}
+	if r.leadership != nil {
+		read.Index = r.getReadIndex()
+	}
+	for _, voter := range r.membership.Voters {
+		if voter == r.getSelf() {
+			read.missingCount--
+		} else if link := r.findAnsweringLink(voter.Host); link != nil {
+			q.addCheck(link, wire.TermCheck{
+				Group: r.group, Term: r.state.Term, MembershipIndex: r.membership.Position.Index,
+				Voter: uint64(voter.Replica) ^ r.lineage,
+			})
+		}
+	}
+	q.reads = append(q.reads, read)
+	x.readCount++
+	r.AwaitLeader()
+	if len(q.reads) == maxReadsPerQuery {
+		e.SealReadQuery()
+	}
+}
+
+func (r *Replica) canQueryRead() bool {
+	e, m := r.environment, r.membership
+	if !e.IsProtocol6Finalized || e.querier.readCount >= e.Limits.QueriedReadCount || len(m.Voters) < 2 || !r.hasSettledMembership() {
+		return false
+	}
+	if r.leadership == nil && (r.isLeaderSuspected() || findHost(m.Voters, r.following.leaderHost) < 0) {
+		return false
+	}
+	answeringCount := 0
+	for _, voter := range m.Voters {
+		if voter == r.getSelf() || r.findAnsweringLink(voter.Host) != nil {
+			answeringCount++
+		}
+	}
+	return answeringCount > len(m.Voters)/2
+}
+
+// hasSettledMembership reports whether an entry of the current term and the latest membership have committed, and no
+// change of voters is in progress.
+func (r *Replica) hasSettledMembership() bool {
+	m := r.membership
+	return m.Position.Index <= r.commit && !m.IsJoint() && !m.Destroyed && r.GetCommitTerm() == r.state.Term
+}
+
+// findAnsweringLink returns the link to the member on host, or nil if that is this host, is down or is suspected.
+func (r *Replica) findAnsweringLink(host wire.HostID) *Link {
+	for _, link := range r.links {
+		if link.Host == host && link.isAnswering() {
+			return link
+		}
+	}
+	return nil
+}
+
+// getReadIndex returns the last entry that may have a result. The replica must have committed an entry as the leader.
+func (r *Replica) getReadIndex() uint64 { return max(r.commit, r.leadership.reads.exposed) }
+
+// addCheck adds check for the read that is appended next.
+func (q *readQuery) addCheck(link *Link, check wire.TermCheck) {
+	i := q.findRecipient(link)
+	if i < 0 {
+		i = len(q.recipients)
+		q.recipients = slices.Grow(q.recipients, 1)[:i+1] // reuses the buffers of an earlier query
+		reused := &q.recipients[i]
+		*reused = queryRecipient{link: link, checks: reused.checks[:0], readIndexes: reused.readIndexes[:0]}
+	}
+	recipient := &q.recipients[i]
+	recipient.checks = check.AppendTo(recipient.checks)
+	recipient.readIndexes = append(recipient.readIndexes, int32(len(q.reads)))
+}
+
+func (q *readQuery) findRecipient(link *Link) int {
+	return slices.IndexFunc(q.recipients, func(recipient queryRecipient) bool { return recipient.link == link })
+}
+
+// SealReadQuery sends the checks of the reads since the previous call.
+func (e *Environment) SealReadQuery() {
+	x := &e.querier
+	q := x.open
+	if q == nil {
+		return
+	}
+	if x.sent == nil {
+		x.sent = map[uint64]*readQuery{}
+	}
+	x.sentCount++
+	number := uint64(e.Boot) + x.sentCount
+	x.sent[number], x.open = q, nil
+	q.sentAt, q.unconfirmedCount = e.Now, len(q.reads)
+	for _, recipient := range q.recipients {
+		Send(e, recipient.link, wire.LaneData, &wire.Envelope{}, wire.ReadQuery{Number: number, Checks: recipient.checks})
+	}
+}
+
+// HandleReadQuery answers m. findReplica returns the running replica of a group, or nil. It reports false if m is malformed.
+func (e *Environment) HandleReadQuery(from *Link, m wire.ReadQuery, findReplica func(wire.GroupID) *Replica) bool {
+	results := e.querier.results[:0]
+	for d := wire.NewDecoder(m.Checks); d.Len() > 0; {
+		check := wire.DecodeTermCheck(&d)
+		if d.Err() != nil {
+			return false
+		}
+		var result wire.TermResult
+		if r := findReplica(check.Group); r != nil {
+			result = r.checkTerm(from, &check)
+		}
+		results = result.AppendTo(results)
+	}
+	Send(e, from, wire.LaneData, &wire.Envelope{}, wire.ReadAnswer{Number: m.Number, Results: results})
+	e.querier.results = results
+	return true
+}
+
+func (r *Replica) checkTerm(from *Link, check *wire.TermCheck) wire.TermResult {
+	if check.Term != r.state.Term || check.Voter != uint64(r.state.Replica)^r.lineage || r.haltErr != nil {
+		return wire.TermResult{}
+	}
+	l := r.leadership
+	if l == nil {
+		return wire.TermResult{Status: wire.TermConfirmed}
+	}
+	f := l.findFollower(from.Host)
+	if f == nil || len(r.listTermStarts(f, r.state.Term)) > 0 || !r.hasSettledMembership() ||
+		check.MembershipIndex != r.membership.Position.Index {
+		return wire.TermResult{}
+	}
+	index := r.getReadIndex()
+	if index > r.commit {
+		f.awaitedCommit = max(f.awaitedCommit, index)
+		from.awaitedBatchEnd = r.environment.sender.nextNumber
+	}
+	return wire.TermResult{Status: wire.TermLed, Commit: r.commit, Index: index}
+}
+
+// HandleReadAnswer counts the results in m. It reports false if m is malformed.
+func (e *Environment) HandleReadAnswer(from *Link, m wire.ReadAnswer) bool {
+	x := &e.querier
+	q := x.sent[m.Number]
+	if q == nil || q.findRecipient(from) < 0 {
+		return true
+	}
+	recipient := &q.recipients[q.findRecipient(from)]
+	recipient.link = nil
+	d := wire.NewDecoder(m.Results)
+	for _, i := range recipient.readIndexes {
+		result := wire.DecodeTermResult(&d)
+		if d.Err() != nil {
+			return false
+		}
+		if read := &q.reads[i]; read.replica != nil && read.countResult(from, result) {
+			read.replica = nil
+			q.unconfirmedCount--
+			x.readCount--
+		}
+	}
+	if q.unconfirmedCount == 0 {
+		delete(x.sent, m.Number)
+		q.reads, q.recipients = q.reads[:0], q.recipients[:0]
+		x.spare = append(x.spare, q)
+	}
+	return true
+}
+
+// countResult reports whether result, which comes from the host of from, ends the wait of read.
+func (read *queriedRead) countResult(from *Link, result wire.TermResult) (isFinished bool) {
+	r := read.replica
+	if result.Status != wire.TermRefused {
+		read.missingCount--
+	}
+	isLeaderAnswer := from == r.following.leader && r.state.Term == read.Term
+	switch {
+	case r.membership != read.membership || r.haltErr != nil:
+		read.requestFallback()
+		return true
+	case result.Status == wire.TermLed:
+		if isLeaderAnswer && !r.followReadCommit(result.Commit) {
+			return true
+		}
+		read.Index = result.Index
+	case result.Status == wire.TermRefused || isLeaderAnswer:
+		read.requestFallback()
+	}
+	if read.missingCount > 0 || read.Index == 0 {
+		return false
+	}
+	r.confirmRead(read.ConfirmedRead)
+	r.requestFlush()
+	return true
+}
+
+// requestFallback asks for the leader's round, once. After a change of term, the caller of QueryRead asks again itself.
+func (read *queriedRead) requestFallback() {
+	if r := read.replica; !read.hasFallback && r.state.Term == read.Term && r.GetLeader() != 0 {
+		read.hasFallback = true
+		r.RequestRead(read.ID)
+		r.requestFlush()
+	}
+}
+
+// ExpireReadQueries drops the queries that have waited for an election timeout, and frees unused memory.
+func (e *Environment) ExpireReadQueries() {
+	x := &e.querier
+	isExpired := func(q *readQuery) bool { return q.sentAt < e.Now-e.ElectionTimeout }
+	maps.DeleteFunc(x.sent, func(_ uint64, q *readQuery) bool {
+		if isExpired(q) {
+			x.readCount -= q.unconfirmedCount
+		}
+		return isExpired(q)
+	})
+	x.spare = slices.DeleteFunc(x.spare, isExpired)
+}
+
+// CountQueriedReads returns the number of read requests that wait for the answers to a query.
+func (e *Environment) CountQueriedReads() int { return e.querier.readCount }
