@@ -69,7 +69,7 @@ func (h *Host) newCoreConfig() host.Config {
 		Listener: c.Listener, TLS: c.TLS, InsecurePlaintext: c.InsecurePlaintext, IsLoopbackOnly: c.isLoopbackOnly(),
 		IdentifyCertificate: c.adaptIdentityHook(),
 		DisableRelays:       c.DisableRelays, Zone: c.Zone, Metadata: c.Metadata, ElectionTimeout: c.ElectionTimeout,
-		AppVersion: c.AppVersion, DisableLeaderBalancing: c.DisableLeaderBalancing,
+		AppVersion: c.AppVersion, DisableLeaderBalancing: c.DisableLeaderBalancing, SealEveryWrite: c.SealEveryWrite,
 		MaxFrameBytes: maxMaxEntryBytes + 4<<20, MaxPendingBytes: c.MaxPendingBytes, MaxSessionValueBytes: c.MaxSessionValueBytes,
 		ChangeStreamRetention: c.ChangeStreamRetention, ChangeStreamBytes: c.ChangeStreamBytes, MaxEventBytes: c.MaxEventBytes,
 		SnapshotLogBytes: c.SnapshotLogBytes, SnapshotBytesPerSecond: c.SnapshotBytesPerSecond,

@@ -131,6 +131,8 @@ type Stats struct {
 	BackgroundBytes                         int64
 	BackgroundWaitTime                      time.Duration
 	BackgroundWaiters, BackgroundPieceBytes int
+	// UnsealedSyncs counts those of Syncs that wrote their batch only once. See [Config].SealEveryWrite.
+	UnsealedSyncs uint64
 	// IdentityResets counts the times that the host found its data lost, damaged, rolled back or copied.
 	IdentityResets uint64
 	// StuckJobs counts the runs that ignore their cancellation now, and JobFailures all runs that have failed.
@@ -162,6 +164,7 @@ func (h *Host) Stats() Stats {
 		PendingBytes: h.quota.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		QueriedReads: s.QueriedReads.Load(),
 		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
+		UnsealedSyncs:  s.UnsealedSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
 		BackgroundBytes: budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,
 		BackgroundWaiters: budget.WaitingCount, BackgroundPieceBytes: budget.PieceBytes,

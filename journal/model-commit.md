@@ -5,7 +5,7 @@
 Each batch is written twice, so that [damage to the last frame](bugs/damage-that-resembles-a-torn-tail.md) loses nothing. The
 planned design writes it once, and needs one more host for a commit. Its draft had been checked only without membership changes,
 snapshots, early commit, overlapping writes and upgrades. [commit.pml](../spec/commit.pml) adds those for a group, and
-[seal.pml](../spec/seal.pml) checks one disk. The design is not built yet.
+[seal.pml](../spec/seal.pml) checks one disk. [one-synced-write.md](one-synced-write.md) describes what was built.
 
 A frame is *stored* once it is synced, and *sealed* once a synced seal names it or a later frame. With n voters, the majority is
 m = ⌊n/2⌋ + 1, and the fast quorum is q = n − m + 2. One host may silently lose its unsealed frames, any number of times.

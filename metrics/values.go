@@ -80,6 +80,7 @@ func listHostValues(s *hostSample) []value {
 		newGauge("log_disk_bytes", s.DiskBytes, "Size of the write-ahead log's files."),
 		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
 		newGauge("queried_reads", s.QueriedReads, "Read requests that wait for the answers of other hosts."),
+		newCounter("unsealed_syncs_total", s.UnsealedSyncs, "Batches of the log that were written only once."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
 		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
 		newCounter("background_io_bytes_total", s.BackgroundBytes, "Bytes transferred within the budget for background I/O."),

@@ -41,6 +41,7 @@ type Config struct {
 	DeadHostTimeout        time.Duration
 	AppVersion             uint64
 	DisableLeaderBalancing bool
+	SealEveryWrite         bool
 
 	// MaxFrameBytes is the same on all hosts, so that the limit of an entry can be changed one host at a time.
 	MaxFrameBytes                            int

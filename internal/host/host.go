@@ -133,7 +133,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
 			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(),
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
-			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory,
+			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory, SealsEveryWrite: config.SealEveryWrite,
 			AdoptionErr: h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
 			GetRestoredDirectory: func(host wire.HostID) wire.DirectoryID {
 				return storage.DeriveRestoredDirectory(config.ClusterID, host)

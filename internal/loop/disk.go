@@ -26,6 +26,10 @@ type disk struct {
 	waiting fifo.Queue[*replica]
 	writing []*replica
 
+	// isUnsealed describes the last batch, and sealedAt is the start of the last sealed one. isSealDue asks for the next.
+	isUnsealed, isSealDue bool
+	sealedAt              time.Duration
+
 	// isWriteRequested comes from RequestWrite.
 	isWriteRequested bool
 
@@ -78,6 +82,10 @@ func (l *Loop) queueWrite(r *replica) {
 }
 
 func (l *Loop) isWriteDue() bool {
+	return l.hasRecordsDue() || l.disk.isSealDue || l.environment.IsSealAwaited()
+}
+
+func (l *Loop) hasRecordsDue() bool {
 	d := &l.disk
 	return d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested || l.environment.HasBatchWrite()
 }
@@ -88,8 +96,24 @@ func (l *Loop) startWrite() {
 	if d.isWriting || l.holds.Write || !l.isWriteDue() {
 		return
 	}
-	d.isWriteRequested = false
 	d.batch.Reset()
+	canWithdraw := l.environment.Space.IsLimited && l.environment.Now >= d.diskFullState.withdrawnUntil && !l.peers.HasIdentityChange()
+	if l.hasRecordsDue() {
+		l.encodeBatch()
+	} else {
+		d.batch.SealEarlierBatches()
+	}
+	d.isUnsealed = l.selectSeal()
+	d.number++
+	d.isWriting = true
+	d.startedAt = l.environment.Now
+	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
+	l.output.Write = Write{Number: d.number, Batch: &d.batch, IsUnsealed: d.isUnsealed, canWithdraw: canWithdraw}
+}
+
+func (l *Loop) encodeBatch() {
+	d := &l.disk
+	d.isWriteRequested = false
 	// A changed identity is stored in one atomic batch with all new replica ids.
 	isAtomic := l.peers.HasIdentityChange()
 	if isAtomic {
@@ -129,12 +153,6 @@ func (l *Loop) startWrite() {
 	}
 	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
 	l.peers.EncodeWrite(&d.batch)
-	d.number++
-	d.isWriting = true
-	d.startedAt = l.environment.Now
-	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
-	canWithdraw := l.environment.Space.IsLimited && !isAtomic && d.startedAt >= d.diskFullState.withdrawnUntil
-	l.output.Write = Write{Number: d.number, Batch: &d.batch, canWithdraw: canWithdraw}
 }
 
 func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
@@ -157,6 +175,9 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 	}
 	if write.HasState {
 		batch.PutHardState(r.id, write.State)
+	}
+	if write.HasCommit || s.writing != nil && r.needsSeal(s.writing) {
+		batch.RequireSeal()
 	}
 	if s.writing != nil && s.writing.discardsLog {
 		batch.PutSnapshot(r.id, s.writing.snapshot, s.writing.inline, true, r.raft.ListSnapshotStarts(&s.writing.snapshot)...)
@@ -198,6 +219,7 @@ func (event WriteResult) handle(l *Loop) {
 		return
 	}
 	d.isWriting = false
+	l.environment.RecordWrite(d.isUnsealed)
 	l.chargeWrittenBatch()
 	l.peers.HandleWritten()
 	for _, r := range d.writing {
@@ -206,6 +228,9 @@ func (event WriteResult) handle(l *Loop) {
 	d.writing = d.writing[:0]
 	l.environment.HandleBatchesWritten()
 	l.stats.Syncs.Add(1)
+	if d.isUnsealed {
+		l.stats.UnsealedSyncs.Add(1)
+	}
 	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-d.startedAt), d.batch.Len())
 	l.stats.SyncLatency.Record(l.environment.Now - d.startedAt)
 	if d.err != nil {
@@ -267,6 +292,7 @@ func (l *Loop) tickDisk() {
 	if !d.isWriting && e.Now-d.startedAt >= e.ElectionTimeout {
 		d.batch.Shrink()
 	}
+	l.tickSeals()
 	l.updateDiskFull()
 	l.priority.IsDiskFull = e.Space.IsFull
 }

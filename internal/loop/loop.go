@@ -58,6 +58,8 @@ type Config struct {
 	DisableBalancing bool
 	Random           *rand.Rand
 	Limits           Limits
+	// SealsEveryWrite is termraft.Config.SealEveryWrite.
+	SealsEveryWrite bool
 	// GroupsPerTick is the group count for which a round of heartbeats takes one more tick. Zero selects the default.
 	GroupsPerTick int
 }
@@ -133,6 +135,8 @@ type Output struct {
 type Write struct {
 	Number uint64 // never regresses; names the batch in its WriteResult
 	Batch  *wal.Batch
+	// IsUnsealed is the result of Batch.OmitSeal.
+	IsUnsealed bool
 
 	canWithdraw bool
 }
@@ -241,6 +245,8 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	}
 	// Timers run last, so that no timeout expires for a peer whose frame has already arrived.
 	l.runTimers()
+	l.flushReplicas()
+	l.environment.CheckFastQuorums()
 	l.flushReplicas()
 	l.finishInitialization()
 	l.summarizeHost()

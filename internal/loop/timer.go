@@ -41,7 +41,7 @@ func (l *Loop) GetDeadline() time.Duration {
 	if !l.holds.Frames {
 		deadline = min(deadline, t.noticeAt)
 	}
-	return min(deadline, t.electionAt, t.linkCheckAt)
+	return min(deadline, t.electionAt, t.linkCheckAt, l.environment.GetFastQuorumDeadline())
 }
 
 func (l *Loop) runTimers() {

@@ -8,16 +8,16 @@ var defects = slices.Concat(
 	congestionDefects, recoveryDefects,
 	protocolDefects, membershipDefects, catalogDefects, suspicionDefects, transferDefects, stateMachineDefects,
 	partialWriteDefects, placementDefects, capacityDefects, lifecycleDefects, streamDefects, identityDefects, wholeHostDefects,
-	callDefects, livenessDefects,
+	callDefects, livenessDefects, sealDefects,
 )
 
 var protocolDefects = []defect{
 	// Durability.
 	{
 		"acknowledge before sync", "raft/follower.go",
-		"min(max(f.verified, r.commit), r.log.durable)", "max(f.verified, r.commit)",
+		"min(max(r.following.verified, r.commit), r.log.durable)", "max(r.following.verified, r.commit)",
 	},
-	{"leader counts its unsynced copy", "raft/commit.go", "return r.log.durable", "return r.log.last"},
+	{"leader counts its unsynced copy", "raft/commit.go", "return r.log.durable,", "return r.log.last,"},
 	{"vote before sync", "raft/follower.go", "if !r.IsStateDurable() {", "if false {"},
 	{"lead before the own vote is synced", "raft/candidate.go", "r.IsStateDurable() && r.hasWon()", "r.hasWon()"},
 	{
@@ -115,7 +115,8 @@ var protocolDefects = []defect{
 	{"old response confirms a later read", "proposal/read.go", " && items[count].sequence <= response.ID.Sequence", ""},
 
 	// Membership.
-	{"joint quorum ignores the old voters", "raft/quorum.go", "if membership.IsJoint() {", "if false {"},
+	{"joint quorum ignores the old voters", "raft/quorum.go", "if membership.IsJoint() {\n\t\tvalue", "if false {\nvalue"},
+	{"joint commit ignores the old voters", "raft/quorum.go", "if membership.IsJoint() {\n\t\told", "if false {\nold"},
 	{"voters change without joint consensus", "raft/membership.go", "next.Outgoing = r.membership.Voters", ""},
 	{
 		"membership changes overlap", "raft/membership.go",

@@ -87,8 +87,8 @@ type receivedRecord struct {
 	start, end  uint32 // in receivedBatch.data
 	slot        int32  // zero if the group is unknown
 	commit      commitStage
-	// storedCount is the number of followers that are known to have acknowledged the record.
-	storedCount uint8
+	// storedCount is the number of voters that are known to have acknowledged the record, and sealedCount a part of them.
+	storedCount, sealedCount uint8
 	// ownStart and ownEnd are the record's range in receivedBatch.ownEntries.
 	ownStart, ownEnd uint32
 }
@@ -259,15 +259,17 @@ func (e *Environment) HandleBatchesWritten() {
 				report.Exclude(i)
 			}
 		}
-		Send(e, b.from, wire.LaneData, &wire.Envelope{}, wire.BatchDurable{BatchReport: report})
+		acknowledgement := wire.BatchDurable{BatchReport: report, IsUnsealed: e.HasUnsealedWrite()}
+		Send(e, b.from, wire.LaneData, &wire.Envelope{}, acknowledgement)
 		x.excluded = report.Excluded
-		e.shareAcknowledgement(b, report)
+		e.shareAcknowledgement(b, wire.BatchStored(acknowledgement))
 		if b.isClosed || b.early.quorum > 0 {
 			e.commitRecords(b)
 		}
 	}
 	x.unwritten.Drop(x.writingCount)
 	x.writingCount = 0
+	e.reportOwnWrites()
 }
 
 func (x *batchReceiver) finishWrite(b *receivedBatch) {

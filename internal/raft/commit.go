@@ -100,18 +100,35 @@ func (r *Replica) recordMatch(index uint64) bool {
 	return l.matchChanged
 }
 
-// advanceCommit moves the commit index to the last entry that a quorum has stored durably.
-func (r *Replica) advanceCommit() {
+// recordOwnMatch is recordMatch for the leader's own log.
+func (r *Replica) recordOwnMatch() bool {
+	if !r.environment.HasUnsealedWrite() {
+		r.leadership.sealing.sealedIndex = r.log.durable
+	}
+	return r.recordMatch(r.log.durable)
+}
+
+func (r *Replica) computeQuorumIndexes() quorumIndexes {
 	l := r.leadership
-	index := computeQuorumValue(r.membership, func(voter wire.Member) uint64 {
+	return computeQuorumIndexes(r.membership, func(voter wire.Member) (stored, sealed uint64) {
 		if voter == r.getSelf() {
-			return r.log.durable
+			return r.log.durable, l.sealing.sealedIndex
 		}
 		if f := l.findVoter(voter); f != nil {
-			return f.match
+			return f.match, f.sealedMatch
 		}
-		return 0
+		return 0, 0
 	})
+}
+
+// advanceCommit moves the commit index to the last entry that a majority has sealed, or a fast quorum has stored.
+func (r *Replica) advanceCommit() {
+	l := r.leadership
+	indexes := r.computeQuorumIndexes()
+	if indexes.majority >= l.firstIndex {
+		r.watchFastQuorum(&indexes)
+	}
+	index := indexes.committable
 	// An entry of an earlier term can be on a majority and still be replaced, so it commits only through a later one.
 	if index <= r.commit || index < l.firstIndex {
 		return

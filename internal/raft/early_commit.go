@@ -7,8 +7,9 @@ import (
 )
 
 // A host that has forwarded an entry need not wait for the leader to learn that it is committed. The leader names such
-// origins after the batch. Each follower sends them a copy of its acknowledgement, and an origin commits a record once the
-// followers that have it are a majority of the voters. That takes three message delays instead of four.
+// origins after the batch. Each follower sends them a copy of its acknowledgement, and the leader reports its own write. An
+// origin commits a record once a majority has sealed it, or one more voter has stored it. That takes three message delays
+// instead of four.
 //
 // It is the leader's own commit rule. A follower acknowledges a record only if its log ends just before it, in the
 // record's term, and if the membership in that log lists its replica id. The leader sends records only while that
@@ -29,7 +30,7 @@ type earlyCommit struct {
 
 // announceOrigins tells the recipients of b, which has just been sent, which of them may commit it.
 func (e *Environment) announceOrigins(b *sentBatch) {
-	// The leader's own copy does not count, so the recipients must be enough for a majority.
+	// The recipients must be enough for a majority, since the leader does not always report its own write.
 	if e.DisableEarlyCommit || b.awaitedBy == 0 || b.quorumCount >= len(b.links) {
 		return
 	}
@@ -46,6 +47,37 @@ func (e *Environment) announceOrigins(b *sentBatch) {
 		Send(e, link, wire.LaneData, &wire.Envelope{}, m)
 	}
 	e.sender.origins = m.Hosts
+	if e.IsProtocol6Finalized && !e.reportOwnWrite(b) {
+		e.sender.unwritten.Push(b.number)
+	}
+}
+
+// reportOwnWrite sends the origins of b the leader's own acknowledgement. It reports false if that has to wait.
+func (e *Environment) reportOwnWrite(b *sentBatch) bool {
+	if slices.ContainsFunc(b.records, sentRecord.isUnwritten) {
+		return false
+	}
+	m := wire.BatchStored{BatchReport: wire.BatchReport{Number: b.number, Excluded: e.sender.excluded[:0]}, IsUnsealed: e.HasUnsealedWrite()}
+	for i := range b.records {
+		if record := &b.records[i]; !record.isCurrent() || !record.replica.IsVoter() {
+			m.Exclude(i)
+		}
+	}
+	for i, link := range b.links {
+		if b.awaitedBy&(1<<i) != 0 {
+			Send(e, link, wire.LaneData, &wire.Envelope{}, m)
+		}
+	}
+	e.sender.excluded = m.Excluded
+	return true
+}
+
+// reportOwnWrites follows each write, and drops the batches that no longer need a report.
+func (e *Environment) reportOwnWrites() {
+	e.sender.unwritten.Filter(func(number *uint64) bool {
+		slot := e.sender.findSlot(*number)
+		return slot != nil && *slot != nil && !(*slot).isReported && !e.reportOwnWrite(*slot)
+	})
 }
 
 // HandleBatchOrigins notes who waits for a received batch.
@@ -65,14 +97,14 @@ func (e *Environment) HandleBatchOrigins(from *Link, m wire.BatchOrigins) {
 }
 
 // shareAcknowledgement passes this host's acknowledgement of b to the origins, which may include itself.
-func (e *Environment) shareAcknowledgement(b *receivedBatch, report wire.BatchReport) {
+func (e *Environment) shareAcknowledgement(b *receivedBatch, report wire.BatchStored) {
 	for _, link := range b.early.origins {
-		Send(e, link, wire.LaneData, &wire.Envelope{}, wire.BatchStored{BatchReport: report})
+		Send(e, link, wire.LaneData, &wire.Envelope{}, report)
 	}
 	b.countAcknowledgement(&report)
 }
 
-// HandleBatchStored counts another follower's acknowledgement. One that overtakes its batch is dropped, and the
+// HandleBatchStored counts another voter's acknowledgement. One that overtakes its batch is dropped, and the
 // leader's BatchCommitted then ends the wait.
 func (e *Environment) HandleBatchStored(from *Link, m wire.BatchStored) {
 	b := e.receiver.uncommitted[m.Number]
@@ -80,16 +112,20 @@ func (e *Environment) HandleBatchStored(from *Link, m wire.BatchStored) {
 		return
 	}
 	b.early.reporters = append(b.early.reporters, from)
-	if b.countAcknowledgement(&m.BatchReport) {
+	if b.countAcknowledgement(&m) {
 		e.commitRecords(b)
 	}
 }
 
 // countAcknowledgement reports whether report has completed the quorum of a record.
-func (b *receivedBatch) countAcknowledgement(report *wire.BatchReport) (hasCommitted bool) {
+func (b *receivedBatch) countAcknowledgement(report *wire.BatchStored) (hasCommitted bool) {
 	for i := 0; i < len(b.records) && b.early.quorum > 0; i++ {
 		if record := &b.records[i]; report.Includes(i) {
-			if record.storedCount++; int(record.storedCount) == b.early.quorum {
+			if record.storedCount++; !report.IsUnsealed {
+				record.sealedCount++
+			}
+			// One more than a majority is a fast quorum.
+			if int(record.sealedCount) == b.early.quorum || int(record.storedCount) == b.early.quorum+1 {
 				record.markCommitted()
 				hasCommitted = true
 			}

@@ -62,6 +62,8 @@ type Environment struct {
 	Space DiskSpace
 	// RetryInterval is the least time in which a peer that is asked for a pre-vote can check its leader and answer.
 	RetryInterval time.Duration
+	// FastQuorumTimeout is how long a leader waits for a fast quorum once a majority has stored an entry.
+	FastQuorumTimeout time.Duration
 	// Load is the total weight of the replicas that lead.
 	Load int
 	// GroupCount is the number of running replicas, and MemoryBytes the size of the entries that they hold.
@@ -90,6 +92,7 @@ type Environment struct {
 
 	sender   batchSender
 	receiver batchReceiver
+	sealing  sealing
 	buffers  entryBuffers
 	querier  readQuerier
 	// newCallCount and arrivalCount, of the calls in received batches, begin at the last TakeCallCount. readCount is the
@@ -188,6 +191,7 @@ type Link struct {
 	batchAt             time.Duration // when the latest wire.Batch arrived
 	// awaitedBatchEnd is the number of the first batch whose commit no read on the peer is known to wait for.
 	awaitedBatchEnd uint64
+	sealsUntil      time.Duration // the end of the last wire.SealRequest to the peer
 }
 
 // Enqueue adds link to Outgoing.

@@ -303,15 +303,24 @@ func (r *Replica) flushFollower() {
 	if r.repairIndex != 0 && f.leader != nil && !f.hasRequestedRepair {
 		r.sendHeartbeatResponse(wire.LaneData, 0) // the term may end before its first heartbeat
 	}
-	match := min(max(f.verified, r.commit), r.log.durable)
+	match := r.getMatch()
 	isComplete := f.responseDue && match >= f.verified
 	if f.leader != nil && (match > f.acknowledged || isComplete) {
-		f.acknowledged = match
 		f.responseDue = f.responseDue && !isComplete
-		response := wire.AppendResponse{Match: match, CanApply: r.canApply(), Stable: r.isStable()}
-		if match >= r.log.base.Index {
-			response.Term = r.log.getTerm(match)
-		}
-		SendToLeader(r, wire.LaneData, response)
+		r.sendAppendResponse(match)
 	}
+}
+
+// getMatch returns the last durable entry that is known to match the leader's log.
+func (r *Replica) getMatch() uint64 { return min(max(r.following.verified, r.commit), r.log.durable) }
+
+func (r *Replica) sendAppendResponse(match uint64) {
+	r.following.acknowledged = match
+	response := wire.AppendResponse{
+		Match: match, CanApply: r.canApply(), Stable: r.isStable(), IsUnsealed: r.environment.HasUnsealedWrite(),
+	}
+	if match >= r.log.base.Index {
+		response.Term = r.log.getTerm(match)
+	}
+	SendToLeader(r, wire.LaneData, response)
 }

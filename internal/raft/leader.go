@@ -14,6 +14,7 @@ type leadership struct {
 	firstIndex uint64 // of this term's first entry
 	followers  []*follower
 	streaming  streaming
+	sealing    leaderSealing
 	// committedMembership is the membership at the commit index when followers was last refreshed.
 	committedMembership *wire.Membership
 
@@ -197,6 +198,7 @@ func (r *Replica) tickLeader() {
 	for _, f := range l.followers {
 		r.tickReplication(f)
 	}
+	r.repeatSealRequests()
 	r.tickLearners()
 	r.YieldToBetterHost()
 	l.commitAtTick = r.commit

@@ -29,6 +29,42 @@ func computeMajorityValue(voters []wire.Member, getValue func(wire.Member) uint6
 	return values[(len(values)-1)/2]
 }
 
+// quorumIndexes holds the last entries that a majority has stored, that a fast quorum has stored, and that may commit.
+// In a joint membership each is the lower of the two halves' indexes.
+type quorumIndexes struct{ majority, fast, committable uint64 }
+
+func computeQuorumIndexes(membership *wire.Membership, getIndexes func(wire.Member) (stored, sealed uint64)) quorumIndexes {
+	indexes := computeHalfIndexes(membership.Voters, getIndexes)
+	if membership.IsJoint() {
+		old := computeHalfIndexes(membership.Outgoing, getIndexes)
+		return quorumIndexes{min(indexes.majority, old.majority), min(indexes.fast, old.fast), min(indexes.committable, old.committable)}
+	}
+	return indexes
+}
+
+func computeHalfIndexes(voters []wire.Member, getIndexes func(wire.Member) (stored, sealed uint64)) (indexes quorumIndexes) {
+	if len(voters) == 0 {
+		return indexes
+	}
+	storedIndexes, sealedIndexes := make([]uint64, 0, 8), make([]uint64, 0, 8)
+	for _, voter := range voters {
+		stored, sealed := getIndexes(voter)
+		storedIndexes, sealedIndexes = append(storedIndexes, stored), append(sealedIndexes, sealed)
+	}
+	slices.Sort(storedIndexes)
+	slices.Sort(sealedIndexes)
+	if surplusCount := len(voters) - getFastQuorumSize(len(voters)); surplusCount >= 0 {
+		indexes.fast = storedIndexes[surplusCount]
+	}
+	indexes.majority = storedIndexes[(len(voters)-1)/2]
+	indexes.committable = max(indexes.fast, sealedIndexes[(len(voters)-1)/2])
+	return indexes
+}
+
+// getFastQuorumSize returns the least number of voters of which every majority has two: 3 of 3 or 4, and 4 of 5. A sole
+// voter has no fast quorum.
+func getFastQuorumSize(voterCount int) int { return voterCount - (voterCount/2 + 1) + 2 }
+
 // hasQuorum reports whether a quorum of the voters satisfies predicate.
 func hasQuorum(membership *wire.Membership, predicate func(wire.Member) bool) bool {
 	return computeQuorumValue(membership, func(voter wire.Member) uint64 {

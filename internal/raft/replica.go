@@ -56,6 +56,9 @@ type Replica struct {
 	// snapshotRequested says that a follower needs a newer snapshot than the stored one.
 	snapshotRequested bool
 
+	// isSoleVoter says that this host alone is one half of membership. awaitsSeal says that a commit waits for its seal.
+	isSoleVoter, awaitsSeal bool
+
 	faults    policy.ReplicaFaults
 	startedAt time.Duration // of the last Start
 	// isSnapshotTooLarge is the value of SetSnapshotTooLarge.
@@ -134,6 +137,7 @@ func (r *Replica) Stop() {
 // Delete drops the log of a stopped replica, and leaves a tombstone with a new id.
 func (r *Replica) Delete() {
 	r.log.truncate(r.log.getFirstInMemory() - 1)
+	r.setSoleVoter(false)
 	*r = *NewReplica(r.environment, &wire.StoredGroup{
 		ID: r.group, HardState: wire.HardState{Term: r.state.Term, Tombstone: true},
 	})
@@ -233,6 +237,8 @@ func (r *Replica) refreshMembership() {
 		return
 	}
 	r.membership = r.log.getMembership()
+	isSole := func(voters []wire.Member) bool { return len(voters) == 1 && voters[0].Host == r.environment.Host }
+	r.setSoleVoter(isSole(r.membership.Voters) || isSole(r.membership.Outgoing))
 	r.refreshStability()
 	r.pruneReportedIDs()
 	r.links = r.links[:0]

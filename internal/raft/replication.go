@@ -21,6 +21,8 @@ type follower struct {
 	replica wire.ReplicaID // zero until the host has answered
 
 	match, next uint64
+	// sealedMatch is the last match that the follower has reported as sealed.
+	sealedMatch uint64
 	// epoch advances whenever next is reset, which invalidates earlier rejections and disk reads.
 	epoch         uint64
 	inflight      []inflightAppend
@@ -293,6 +295,9 @@ func (r *Replica) handleAppendResponse(f *follower, m wire.AppendResponse) bool 
 		f.stallCount = 0
 		f.progressAt = r.environment.Now
 	}
+	if !m.IsUnsealed {
+		f.sealedMatch = max(f.sealedMatch, m.Match)
+	}
 	inflightBytes := f.inflightBytes
 	r.releaseInflight(f, m.Match)
 	f.withheldBytes = max(0, f.withheldBytes-(inflightBytes-f.inflightBytes))
@@ -320,8 +325,9 @@ func (r *Replica) handleAppendRejection(f *follower, m wire.AppendRejection) {
 	if f.match == 0 && !m.Busy && r.log.contains(m.Hint) {
 		f.mode = modeReplicate // both logs have the entry, and the term may end before a search has confirmed that
 	}
-	// Only a rollback that nobody could detect takes a follower's log below its acknowledgements.
+	// Only the undetected loss of a write takes a follower's log below its acknowledgements.
 	f.match = min(f.match, index)
+	f.sealedMatch = min(f.sealedMatch, index)
 	f.paused = m.Busy
 	if m.Busy {
 		f.withheldBytes = int32(r.environment.Limits.GroupWindowBytes - 1)

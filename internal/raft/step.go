@@ -70,7 +70,7 @@ func (r *Replica) step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 			r.HandleHostTermination(from)
 		}
 	case wire.KindAppend, wire.KindHeartbeat, wire.KindCommitNotice, wire.KindSnapshotOffer, wire.KindTimeoutNow,
-		wire.KindReadResponse, wire.KindRedundancyResponse:
+		wire.KindReadResponse, wire.KindRedundancyResponse, wire.KindSealRequest:
 		if r.acceptLeader(from, envelope) {
 			r.stepFollower(envelope.Kind, body)
 		}
@@ -101,6 +101,8 @@ func (r *Replica) stepFollower(kind wire.MessageKind, body *wire.Decoder) {
 		}
 	case wire.KindTimeoutNow:
 		wire.Dispatch(body, wire.DecodeTimeoutNow, r.handleTimeoutNow)
+	case wire.KindSealRequest:
+		wire.Dispatch(body, wire.DecodeSealRequest, r.handleSealRequest)
 	case wire.KindReadResponse:
 		wire.Dispatch(body, wire.DecodeReadResponse, r.handleReadResponse)
 	case wire.KindRedundancyResponse:

@@ -62,7 +62,7 @@ func (r *Replica) HandleWritten() bool {
 	r.stateWriting = false
 	r.log.durable = r.log.submitted
 	if r.leadership != nil {
-		return r.recordMatch(r.log.durable)
+		return r.recordOwnMatch()
 	}
 	if r.following.leader == nil {
 		return true

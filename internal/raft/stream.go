@@ -204,8 +204,10 @@ func (e *Environment) TickBatches() {
 		}
 	}
 	e.sender.expireBatches(e.Now - e.ElectionTimeout)
+	e.reportOwnWrites()
 	e.receiver.expireBatches(e.Now - e.ElectionTimeout)
 	e.buffers.dropUnused()
+	e.sealing.watches.Shrink()
 	maps.DeleteFunc(e.sender.streams, func(_ string, s *stream) bool {
 		s.isRetired = s.peakBytes == 0 && s.open == nil
 		if s.isRetired {

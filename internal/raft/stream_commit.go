@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ type batchSender struct {
 	undecidedCount int
 	// answered lists the batches that have a BatchDurable, and no BatchCommitted yet.
 	answered fifo.Queue[*sentBatch]
+	// unwritten lists the numbers of the batches whose origins wait for this host's own write.
+	unwritten fifo.Queue[uint64]
 	// postponed lists the links on which a BatchCommitted may wait for another message to share its packet.
 	postponed []*Link
 	spare     []*sentBatch
@@ -38,6 +41,9 @@ type sentBatch struct {
 	// answers has one bit for each of links. quorumCount of them, and the leader's own write, should commit all records.
 	answers     uint64
 	quorumCount int
+	// hasUnsealedAnswer says that a fast quorum may be needed, which has one more answer. majorityAt starts the wait for it.
+	hasUnsealedAnswer bool
+	majorityAt        time.Duration
 	// awaitedBy has the bit of each of links that has forwarded one of the entries.
 	awaitedBy uint64
 	// committedCount is the number of leading records that are known to be committed.
@@ -97,6 +103,7 @@ func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
 		e.sender.answered.Push(b)
 	}
 	b.answers |= 1 << slices.Index(b.links, from)
+	b.hasUnsealedAnswer = b.hasUnsealedAnswer || m.IsUnsealed
 	for i := range b.records {
 		record := &b.records[i]
 		if !m.Includes(i) || !record.isCurrent() {
@@ -107,7 +114,8 @@ func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
 			continue
 		}
 		f.contactAt = e.Now
-		if r := record.replica; r.handleAppendResponse(f, wire.AppendResponse{Match: record.last, CanApply: f.canApply}) {
+		response := wire.AppendResponse{Match: record.last, CanApply: f.canApply, IsUnsealed: m.IsUnsealed}
+		if r := record.replica; r.handleAppendResponse(f, response) {
 			r.requestFlush()
 		}
 	}
@@ -125,21 +133,33 @@ func (s *batchSender) releaseIfFinished(b *sentBatch) {
 	}
 }
 
+// isUnwritten reports whether the leader has yet to store s itself.
+func (s sentRecord) isUnwritten() bool { return s.isCurrent() && s.replica.log.durable < s.last }
+
 // isDecided reports whether b has committed, or has all that it should need for that. So no group holds up another.
-func (b *sentBatch) isDecided() bool {
+func (e *Environment) isDecided(b *sentBatch) bool {
 	for b.committedCount < len(b.records) && b.records[b.committedCount].isCommitted() {
 		b.committedCount++
 	}
+	if b.committedCount == len(b.records) {
+		return true
+	}
 	answerCount := bits.OnesCount64(b.answers)
-	isUnwritten := func(s sentRecord) bool { return s.isCurrent() && s.replica.log.durable < s.last }
-	return b.committedCount == len(b.records) || answerCount > b.quorumCount ||
-		answerCount == b.quorumCount && !slices.ContainsFunc(b.records[b.committedCount:], isUnwritten)
+	if answerCount >= b.quorumCount && !slices.ContainsFunc(b.records[b.committedCount:], sentRecord.isUnwritten) {
+		answerCount++
+	}
+	if answerCount <= b.quorumCount {
+		return false
+	}
+	b.majorityAt = cmp.Or(b.majorityAt, e.Now)
+	needsFastQuorum := b.hasUnsealedAnswer || e.HasUnsealedWrite()
+	return !needsFastQuorum || answerCount > b.quorumCount+1 || e.Now >= b.majorityAt+e.FastQuorumTimeout
 }
 
 // ReportCommits sends the commit reports that are due. It follows the flushes of every step.
 func (e *Environment) ReportCommits() {
 	e.sender.answered.Filter(func(b **sentBatch) bool {
-		if !(*b).isDecided() {
+		if !e.isDecided(*b) {
 			return true
 		}
 		e.reportCommit(*b)

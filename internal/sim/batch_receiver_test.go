@@ -45,6 +45,7 @@ func TestRecordOfEarlierTermIsRefused(t *testing.T) {
 
 func TestReplicaWithNewIDAcknowledgesNoRecord(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		defer s.holdMessages(wire.KindIdentity, 3, 1).stop() // the answer to a request for a seal would reveal the new id
 		match := s.getMatch(3)
 		s.getHost(3).disk.extraDelay = commitDelay
 		s.commitBatches(2)

@@ -182,7 +182,9 @@ func TestReportsIgnoreRecordOfEndedLeadership(t *testing.T) {
 }
 
 func TestBatchesExpireWithoutTheirReports(t *testing.T) {
-	runBatchScript(t, getBatchSettings(3), func(s *script) {
+	settings := getBatchSettings(3)
+	settings.sealsEveryWrite = true // a request for a seal would expand the deferred record
+	runBatchScript(t, settings, func(s *script) {
 		s.getHost(3).disk.stalledUntil = s.now + 3*electionTimeout
 		s.commitBatches(1)
 		s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch

@@ -31,9 +31,9 @@ type groupRecord struct {
 	campaigns map[uint64][]wire.Member
 	votes     map[termKey]wire.ReplicaID
 	// durableVotes and durableIndexes hold what each replica has ever synced: its vote in a term, and its last index
-	// among the entries of a term.
-	durableVotes   map[termKey]wire.ReplicaID
-	durableIndexes map[termKey]uint64
+	// among the entries of a term. durableVotes and sealedIndexes count only sealed writes.
+	durableVotes                  map[termKey]wire.ReplicaID
+	durableIndexes, sealedIndexes map[termKey]uint64
 	// acknowledgedIndexes holds the last index that each replica has acknowledged to the leader of a term.
 	acknowledgedIndexes map[termKey]uint64
 }
@@ -48,7 +48,7 @@ func newGroupRecord(id wire.GroupID, initialVoters []wire.HostID) *groupRecord {
 		id: id, initialVoters: initialVoters, requestedVoters: [][]wire.HostID{initialVoters},
 		campaigns: map[uint64][]wire.Member{}, votes: map[termKey]wire.ReplicaID{},
 		durableVotes: map[termKey]wire.ReplicaID{}, durableIndexes: map[termKey]uint64{},
-		acknowledgedIndexes: map[termKey]uint64{},
+		acknowledgedIndexes: map[termKey]uint64{}, sealedIndexes: map[termKey]uint64{},
 	}
 	g.lineageRecord = g.getLineage(0)
 	return g
@@ -260,9 +260,8 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 			g.id, id, protocol.GetTerm(), commit, term)
 	}
 	isDurableOnQuorum := func(membership *wire.Membership, index uint64) bool {
-		return hasQuorum(membership, func(voter wire.Member) bool {
-			return g.durableIndexes[termKey{voter.Replica, term}] >= index
-		})
+		return g.survivesTailLoss(membership.Voters, term, index) &&
+			(!membership.IsJoint() || g.survivesTailLoss(membership.Outgoing, term, index))
 	}
 	isDurable := isDurableOnQuorum(l.membership, commit) || isDurableOnQuorum(protocol.GetMembership(), commit)
 	if index := l.membership.Position.Index; l.membership.IsJoint() && index > previous {
@@ -272,6 +271,20 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 		w.fail("P2", "group %d: host %d commits index %d of term %d before a quorum has synced it",
 			g.id, id, commit, term)
 	}
+}
+
+// survivesTailLoss reports whether a majority of voters has synced the entry at index, and every majority would still hold
+// it after the loss of any one voter's unsealed frames.
+func (g *groupRecord) survivesTailLoss(voters []wire.Member, term, index uint64) bool {
+	storedCount, sealedCount := 0, 0
+	for _, voter := range voters {
+		if key := (termKey{voter.Replica, term}); g.sealedIndexes[key] >= index {
+			storedCount, sealedCount = storedCount+1, sealedCount+1
+		} else if g.durableIndexes[key] >= index {
+			storedCount++
+		}
+	}
+	return 2*storedCount > len(voters) && 2*max(sealedCount, storedCount-1) >= len(voters)
 }
 
 // hasEarlyQuorum reports whether a follower may be the first to commit index, whose entry has term: a majority must have

@@ -41,7 +41,7 @@ func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 	case wire.KindAppend:
 		p.checkAppend(g, envelope, wire.DecodeAppend(body).Entries)
 	case wire.KindAppendResponse:
-		h.recordAcknowledgement(g, envelope, wire.DecodeAppendResponse(body).Match)
+		h.recordAcknowledgement(g, envelope, wire.DecodeAppendResponse(body))
 	case wire.KindCommitNotice:
 		p.checkCommitNotice(g, envelope, wire.DecodeCommitNotice(body).Commit)
 	case wire.KindHeartbeatResponse:
@@ -50,6 +50,8 @@ func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 		w.fireTrigger(triggerTransfer, h)
 	case wire.KindReadQuery:
 		w.count("read query")
+	case wire.KindSealRequest:
+		w.count("seal request")
 	case wire.KindChunk:
 		w.count("snapshot chunk")
 	case wire.KindChunkRequest:

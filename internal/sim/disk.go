@@ -35,6 +35,7 @@ type disk struct {
 	writeCount int
 	// isOverQuota fails every write, even within allocated space.
 	isOverQuota bool
+	tail        unsealedTail
 }
 
 // replace installs memory, or an empty disk if that is nil.
@@ -56,6 +57,7 @@ func (d *disk) crash(w *world, isPowerLoss bool) {
 		d.memory = d.crashImage
 	}
 	d.crashImage, d.crashCountdown = nil, 0
+	d.tail.frames = nil // the next start seals them
 	if isPowerLoss {
 		d.memory.Crash(w.random)
 	} else {
@@ -65,7 +67,8 @@ func (d *disk) crash(w *world, isPowerLoss bool) {
 
 func (h *host) getFS() vfs.FS {
 	w, d := h.world, &h.disk
-	return vfs.WithFaults(d.memory, func(operation vfs.Operation, _ string) error {
+	return vfs.WithFaults(d.memory, func(operation vfs.Operation, path string) error {
+		d.tail.observeOperation(operation, path)
 		if d.isOverQuota && operation == vfs.OperationWrite {
 			return syscall.EDQUOT
 		}
@@ -115,6 +118,7 @@ func (p *process) startWrite(write loop.Write) {
 func (p *process) tryWrite(write loop.Write, states []capturedState, isInitialized bool) {
 	w := p.host.world
 	p.scheduleIO(func() {
+		p.host.disk.tail.hasFrame, p.host.disk.tail.hasSecondRecord = false, false
 		err := p.storage.Log.Write(write.Batch)
 		if w.trace != nil {
 			w.log("h%d write %d: %v", p.host.id, write.Number, err)
@@ -122,7 +126,7 @@ func (p *process) tryWrite(write loop.Write, states []capturedState, isInitializ
 		if err == nil {
 			p.host.disk.writeCount++
 			p.host.isInitialized = isInitialized
-			p.recordDurable(states)
+			p.recordDurable(states, p.recordFrame())
 		} else if write.IsWithdrawnBy(err) {
 			w.count("withdrawn write")
 		} else {

@@ -69,6 +69,7 @@ func TestRedundancyCheckCoversAnEntryThatAnOriginMayHaveCommitted(t *testing.T) 
 func TestOriginCountsEachFollowerOnce(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
 		batches := s.holdMessages(wire.KindAppend, 1, 4, 5)
+		s.getHost(1).disk.extraDelay = 2 * slowWriteTime // the leader's own write would complete the majority
 		toLeader, toOrigin := s.holdAcknowledgements(1, 2, 3), s.holdAcknowledgements(2, 3)
 		c := s.getReplica(2).propose(0)
 		s.runFor(commitDelay)

@@ -48,10 +48,11 @@ func (w *world) forEachRaftMessage(from wire.HostID, frame loop.Frame, visit mes
 		case wire.KindBatch:
 			w.expandBatch(from, frame.Peer, wire.DecodeBatch(body), visit)
 		case wire.KindBatchDurable, wire.KindBatchStored: // their bodies are equal
-			for _, record := range w.listIncluded(wire.DecodeBatchDurable(body).BatchReport, "acknowledgement") {
+			m := wire.DecodeBatchDurable(body)
+			for _, record := range w.listIncluded(m.BatchReport, "acknowledgement") {
 				response := record.envelope
 				response.From, response.To = record.getVoterID(from), record.envelope.From
-				visitBody(visit, response, wire.AppendResponse{Match: record.last, Term: response.Term})
+				visitBody(visit, response, wire.AppendResponse{Match: record.last, Term: response.Term, IsUnsealed: m.IsUnsealed})
 			}
 		case wire.KindBatchCommitted:
 			for _, record := range w.listIncluded(wire.DecodeBatchCommitted(body).BatchReport, "commit") {

@@ -16,6 +16,7 @@ type faults struct {
 	triggeredCount        int
 	processCount          uint64
 	hasStartedRetiredHost bool
+	tailLossHost          *host
 }
 
 // faultKind is one fault. It hits h, which is often a leader's host, for duration.

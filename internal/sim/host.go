@@ -144,7 +144,7 @@ func (h *host) start() {
 		return
 	}
 	w.log("h%d starts: loss %d, sequence %d", h.id, stored.Loss, stored.Sequence)
-	h.checkRecovered(&stored)
+	h.checkRecovered(&stored, h.promises)
 	if stored.Loss == wire.LossDamaged {
 		h.voidReplicaIDs()
 	}
@@ -167,7 +167,7 @@ func (h *host) start() {
 		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
 		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
 		GroupsPerTick: s.groupsPerTick, ConfiguredPeers: p.runner.registry.ListConfiguredContacts(),
-		HeldFences: p.runner.registry.ListHeldFences(),
+		HeldFences: p.runner.registry.ListHeldFences(), SealsEveryWrite: s.sealsEveryWrite,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
@@ -176,7 +176,7 @@ func (h *host) start() {
 	}
 	// Recovery syncs a last batch that was written but never reported.
 	for i := range stored.Groups {
-		p.recordDurable([]capturedState{captureStored(h.cluster, &stored.Groups[i])})
+		p.recordDurable([]capturedState{captureStored(h.cluster, &stored.Groups[i])}, true)
 	}
 	for _, record := range h.groups[1:] {
 		p.resumeGroup(record)

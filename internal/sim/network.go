@@ -168,6 +168,7 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindMemberQueryResponse: describeBody(wire.DecodeMemberQueryResponse),
 	wire.KindHeartbeat:           describeBody(wire.DecodeHeartbeat),
 	wire.KindAppendResponse:      describeBody(wire.DecodeAppendResponse),
+	wire.KindSealRequest:         describeBody(wire.DecodeSealRequest),
 	wire.KindAppendRejection:     describeBody(wire.DecodeAppendRejection),
 	wire.KindHeartbeatResponse:   describeBody(wire.DecodeHeartbeatResponse),
 	wire.KindCommitNotice:        describeBody(wire.DecodeCommitNotice),

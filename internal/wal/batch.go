@@ -16,8 +16,12 @@ type Batch struct {
 	sequence     uint64
 	hasHostState bool
 	hasFields    bool // a record has a tagged field
-	piece        piece
-	attachment   attachment
+	// needsSeal says that a record must not be lost silently, and isUnsealed is the result of OmitSeal.
+	needsSeal, isUnsealed bool
+	// isSealOnly is set by SealEarlierBatches.
+	isSealOnly bool
+	piece      piece
+	attachment attachment
 }
 
 // Reset empties the batch and keeps its buffer.
@@ -28,6 +32,20 @@ func (b *Batch) Len() int { return len(b.records) + b.piece.end - b.piece.start 
 
 // SetSequence sets the value that recovery returns as StoredHost.Sequence. The stored value never decreases.
 func (b *Batch) SetSequence(sequence uint64) { b.sequence = sequence }
+
+// RequireSeal makes OmitSeal fail. Every record implies it, except commands, a snapshot that keeps the log, a base, and a
+// peer state, for whose durability nothing waits.
+func (b *Batch) RequireSeal() { b.needsSeal = true }
+
+// OmitSeal follows the last record. If it reports true, Write stores the batch with one synced write. Until a later batch
+// is sealed, damage to it after a power loss may then look like a torn write. See journal/one-synced-write.md.
+func (b *Batch) OmitSeal() bool {
+	b.isUnsealed = !b.needsSeal
+	return b.isUnsealed
+}
+
+// SealEarlierBatches makes Write of an empty batch seal the last frame, instead of adding one.
+func (b *Batch) SealEarlierBatches() { b.isSealOnly = true }
 
 // AppendEntries drops the group's entries at and after entries[0].Index, appends entries, and raises the commit index
 // to commitIndex. If entries is empty it only raises the commit index.
@@ -42,7 +60,9 @@ func (b *Batch) AppendEntries(group wire.GroupID, entries []wire.Entry, commitIn
 		}
 	}
 	start, recordBytes := 0, 0
+	b.needsSeal = b.needsSeal || group == wire.CatalogGroup
 	for i := range entries {
+		b.needsSeal = b.needsSeal || entries[i].Kind != wire.EntryCommand && entries[i].Kind != wire.EntrySession
 		if entries[i].Kind == wire.EntryMembership && wire.StartsWithFields(entries[i].Data) {
 			b.hasFields = true
 		}
@@ -64,7 +84,7 @@ func (b *Batch) AppendRecord(encoded []byte) {
 
 // PutHardState replaces the group's hard state.
 func (b *Batch) PutHardState(group wire.GroupID, state wire.HardState) {
-	b.hasFields = b.hasFields || state.HasFields()
+	b.hasFields, b.needsSeal = b.hasFields || state.HasFields(), true
 	b.finishRecord(state.AppendTo(beginRecord(b.records, recordHardState, group)))
 }
 
@@ -84,6 +104,7 @@ func (b *Batch) PutSnapshotWithSkipped(
 ) {
 	b.hasFields = b.hasFields || snapshot.HasFields()
 	if discardLog {
+		b.needsSeal = true
 		b.finishRecord(snapshot.Position.AppendTo(beginRecord(b.records, recordDiscardLog, group)))
 	}
 	record := wire.AppendBytes(snapshot.AppendTo(beginRecord(b.records, recordSnapshot, group)), inlinePayload)
@@ -97,7 +118,7 @@ func (b *Batch) Compact(group wire.GroupID, base wire.Position) {
 
 // DeleteGroup drops the group's entries, snapshot, base and commit index. Its hard state stays.
 func (b *Batch) DeleteGroup(group wire.GroupID) {
-	b.records = appendDeleteGroupRecord(b.records, group)
+	b.records, b.needsSeal = appendDeleteGroupRecord(b.records, group), true
 }
 
 // PutHostState replaces the host state, and acknowledges the Loss that Open reported.
@@ -109,6 +130,7 @@ func (b *Batch) PutHostState(state wire.HostState) {
 // PutHostStateKeepingLoss replaces the host state, and leaves the Loss that Open reported pending.
 func (b *Batch) PutHostStateKeepingLoss(state wire.HostState) {
 	b.addHostRecord(appendHostStateRecord(b.records, state))
+	b.needsSeal = true
 }
 
 // PutPeerState replaces the state stored for state.Host.

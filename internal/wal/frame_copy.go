@@ -35,7 +35,7 @@ type copyWriter struct {
 	handle    *cachedHandle // nil if the file could not be created
 	seed      uint32
 	fileBytes int64
-	lastCopy  byteRange // of the last frame; empty if a durable seal or the progress marker covers that
+	lastCopy  byteRange // of the last sealed frame; empty if a durable seal or the progress marker covers that
 	buffer    []byte
 	// CheckDirectory sets needsNewFile if the file is missing, or if hasCreationFailed.
 	needsNewFile, hasCreationFailed atomic.Bool
@@ -113,8 +113,8 @@ func (l *Log) writeWithCopy(written *writtenFrame) (err error) {
 	return err
 }
 
-// copyFrame makes a copy of l.frameBuffer durable, without overwriting that of the last frame. The file stays below three
-// times the largest copy, and shrinks when the log is quiet or space is scarce.
+// copyFrame makes a copy of l.frameBuffer durable, without overwriting that of the last sealed frame. The file stays below
+// three times the largest copy, and shrinks when the log is quiet or space is scarce.
 func (l *Log) copyFrame(header *frameHeader) copyResult {
 	c, frameBytes := &l.copies, header.countFrameBytes()
 	if c.lastCopy.end == 0 && c.needsNewFile.Swap(false) {

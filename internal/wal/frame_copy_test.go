@@ -32,8 +32,8 @@ type storedFrame struct {
 }
 
 func locateLastFrame(log *Log) storedFrame {
-	start := log.writeOffset - log.lastFrame.countFrameBytes()
-	return storedFrame{log.getNewestFile().handle.path, byteRange{start, log.writeOffset - int64(log.lastFrame.paddingBytes)}}
+	path, start, end := log.LocateLastFrame()
+	return storedFrame{path, byteRange{start, end - int64(log.lastFrame.paddingBytes)}}
 }
 
 // applyDamage flips one bit of the frame, or overwrites all of it with zeros.

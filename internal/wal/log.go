@@ -139,6 +139,13 @@ func (l *Log) DiskBytes() int64 {
 	return totalBytes
 }
 
+// LocateLastFrame returns where the last call of Write has stored its frame, so that a test can damage that.
+func (l *Log) LocateLastFrame() (path string, start, end int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getNewestFile().handle.path, l.usedSegmentBytes - l.lastFrame.countFrameBytes(), l.usedSegmentBytes
+}
+
 // GetReserve returns the disk space that the log uses when the volume is full.
 func (l *Log) GetReserve() *reserve.File { return l.reserve }
 

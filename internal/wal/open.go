@@ -242,7 +242,7 @@ func (l *Log) rewriteFrames(frames []frame) error {
 			header.precedingChecksum = l.lastFrame.bodyChecksum
 		}
 		l.writeOffset, l.frameBuffer = 0, append(make([]byte, frameHeaderBytes), original.body...)
-		written, err := l.writeFrame(header)
+		written, err := l.writeFrame(header, false)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ const (
 	sealBytes = sealBodyBytes + 4
 	// sealBodyBytes covers the numbers of the frame and of its segment.
 	sealBodyBytes = 16
-	// Consecutive frames use different blocks, so a torn seal leaves the previous one valid.
+	// The block of the last sealed frame is not written, so a torn seal leaves that frame's seal valid.
 	sealSlotCount = 2
 	sealSlotBytes = defaultBlockBytes
 )
@@ -32,6 +32,10 @@ type sealWriter struct {
 	file   vfs.File // nil if the file must be replaced
 	seed   uint32
 	buffer [sealBytes]byte
+	// nextSlot is the block that the last sealed frame has not used.
+	nextSlot int64
+	// isLastFrameUnsealed may be set together with isLastFrameBuffered: Log.frameBuffer is nil, or holds that whole frame.
+	isLastFrameUnsealed, isLastFrameBuffered bool
 	// unsealedFile starts with a frame whose seal has failed. That seal may be durable, so the frame must outlive it.
 	unsealedFile *segmentFile
 	// isUnlinked is set by CheckDirectory.
@@ -77,7 +81,7 @@ func (r *recovery) moveSealToMarker() error {
 // openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.
 func (l *Log) openSealFile() {
 	s := &l.seals
-	s.seed = l.metadata.computeSealSeed()
+	s.seed, s.nextSlot = l.metadata.computeSealSeed(), int64(l.lastFrame.number+1)%sealSlotCount
 	if file, err := l.directory.fs.Open(l.directory.joinPath(sealName)); err == nil {
 		s.file = file
 	}
@@ -116,7 +120,7 @@ func (l *Log) replaceSealFile() error {
 		if _, err := file.WriteAt(zeroBytes[:sealSlotCount*sealSlotBytes], 0); err != nil {
 			return err
 		}
-		return s.writeSeal(file, &l.lastFrame)
+		return s.writeSeal(file, &l.lastFrame, s.nextSlot^1)
 	})
 	if err == nil {
 		err = d.syncEntries()
@@ -131,10 +135,10 @@ func (l *Log) replaceSealFile() error {
 	return err
 }
 
-func (s *sealWriter) writeSeal(file vfs.File, header *frameHeader) error {
+func (s *sealWriter) writeSeal(file vfs.File, header *frameHeader, slot int64) error {
 	body := wire.AppendFixed64(wire.AppendFixed64(s.buffer[:0], header.number), header.segmentNumber)
 	seal := binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
-	_, err := file.WriteAt(seal, int64(header.number%sealSlotCount)*sealSlotBytes)
+	_, err := file.WriteAt(seal, slot*sealSlotBytes)
 	return err
 }
 
@@ -147,27 +151,41 @@ func (s *sealWriter) closeFile() error {
 }
 
 // sealFrame follows ensureSealFile, and writes the seal of a durable frame to the page cache, where it survives the process.
-// It syncs the seal unless the frame has a durable copy. A failed copy counts as a failed seal.
-func (l *Log) sealFrame(written *writtenFrame) error {
+// It syncs the seal unless the frame has a durable copy or isUnsealed is set. A failed copy counts as a failed seal.
+func (l *Log) sealFrame(written *writtenFrame, isUnsealed bool) error {
 	if l.deferMetadata { // recovery must not expect a frame in a file that is not listed yet
 		return nil
 	}
 	s, err := &l.seals, written.copied.err
 	if err == nil {
 		err = l.changeDirectory(func() error {
-			if err := s.writeSeal(s.file, &written.frameHeader); err != nil || written.copied.end > 0 {
+			if err := s.writeSeal(s.file, &written.frameHeader, s.nextSlot); err != nil || written.copied.end > 0 || isUnsealed {
 				return err
 			}
 			return s.file.Sync()
 		})
 	}
 	if err == nil {
-		l.copies.lastCopy = written.copied.byteRange
+		if s.isLastFrameUnsealed = isUnsealed; !isUnsealed {
+			l.copies.lastCopy, s.nextSlot = written.copied.byteRange, s.nextSlot^1
+		}
 		return nil
 	}
 	l.writeOffset = 0 // the retry must not overwrite a frame that may be sealed
-	if written.offset == 0 {
+	if written.offset == 0 && written.file != nil {
 		s.unsealedFile = written.file
 	}
 	return fmt.Errorf("seal the frame: %w", errors.Join(err, s.closeFile()))
+}
+
+// sealLastFrame seals the last frame late. It prefers a copy, from which recovery can repair that frame.
+func (l *Log) sealLastFrame() error {
+	if !l.seals.isLastFrameUnsealed {
+		return nil
+	}
+	written := writtenFrame{frame: frame{frameHeader: l.lastFrame}}
+	if l.seals.isLastFrameBuffered && l.frameBuffer != nil {
+		written.copied = l.copyFrame(&written.frameHeader)
+	}
+	return l.sealFrame(&written, false)
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Write stores the batch atomically, in one frame, and seals that. After an error the batch may or may not be durable;
-// the caller writes it again, and the log continues in a new segment.
+// Write stores the batch atomically, in one frame, and seals that unless Batch.OmitSeal was called. After an error the
+// batch may or may not be durable; the caller writes it again, and the log continues in a new segment.
 func (l *Log) Write(batch *Batch) error { return l.WriteAndNotify(batch, func() {}) }
 
 // WriteAndNotify is Write, but calls notify as soon as the batch is durable and may be reused. The index is updated
@@ -36,9 +36,16 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if err == nil && batch.hasFields && !l.allowsFields {
 		err = l.raiseFormatVersion()
 	}
+	if err == nil && batch.isSealOnly {
+		if err = l.sealLastFrame(); err == nil {
+			notify()
+			return nil
+		}
+	}
 	if err != nil {
 		return err
 	}
+	l.seals.isLastFrameBuffered = false
 	piece := batch.piece // notify lets the caller reuse the batch
 	var gapBytes int64
 	l.mutex.Lock()
@@ -48,13 +55,16 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	}
 	l.mutex.Unlock()
 
-	written, err := l.writeBatch(header, batch)
+	// A segment is reused only after the frames that replace its records have been sealed.
+	isUnsealed := batch.isUnsealed && deadCount == 0
+	written, err := l.writeBatch(header, batch, isUnsealed)
 	if err == nil {
-		err = l.sealFrame(&written)
+		err = l.sealFrame(&written, isUnsealed)
 	}
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
 	}
+	l.seals.isLastFrameBuffered = written.attachment.data == nil
 
 	l.mutex.Lock()
 	l.commitFrame(&written)
@@ -71,7 +81,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 }
 
 // writeBatch adds the batch to the frame that beginFrame has begun, and makes that durable.
-func (l *Log) writeBatch(header frameHeader, batch *Batch) (writtenFrame, error) {
+func (l *Log) writeBatch(header frameHeader, batch *Batch, omitsCopy bool) (writtenFrame, error) {
 	a, start := batch.attachment, len(l.frameBuffer)
 	l.frameBuffer = append(reserveBytes(l.frameBuffer, len(batch.records)+int(l.blockBytes)), batch.records...)
 	if batch.piece.data == nil {
@@ -85,7 +95,7 @@ func (l *Log) writeBatch(header frameHeader, batch *Batch) (writtenFrame, error)
 		}
 		l.frameBuffer = slices.Insert(l.frameBuffer, a.dataStart, a.data...)
 	}
-	return l.writeFrame(header)
+	return l.writeFrame(header, omitsCopy)
 }
 
 // beginFrame fills l.frameBuffer with room for the header and with the records that must precede the batch. The frame
@@ -136,7 +146,7 @@ type writtenFrame struct {
 }
 
 // writeFrame completes the header, and writes and syncs l.frameBuffer.
-func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
+func (l *Log) writeFrame(header frameHeader, omitsCopy bool) (writtenFrame, error) {
 	unpaddedBytes := len(l.frameBuffer)
 	paddingBytes := int(roundUp(int64(unpaddedBytes), l.blockBytes)) - unpaddedBytes
 	l.frameBuffer = append(l.frameBuffer, make([]byte, paddingBytes)...)
@@ -152,6 +162,9 @@ func (l *Log) writeFrame(header frameHeader) (writtenFrame, error) {
 	l.completeHeader(&header, paddingBytes, body)
 	header.encodeInto(l.frameBuffer, file.number, offset)
 	written := writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}
+	if omitsCopy {
+		return written, l.writeToSegment(file, l.frameBuffer, offset)
+	}
 	if err = l.writeWithCopy(&written); reserve.IsVolumeFull(err) && written.copied.end > 0 {
 		l.invalidateCopy(written.copied.byteRange)
 	}

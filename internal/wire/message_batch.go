@@ -88,16 +88,23 @@ func decodeBatchReport(d *Decoder) BatchReport {
 }
 
 // BatchDurable stands for an AppendResponse to each included record.
-type BatchDurable struct{ BatchReport }
+type BatchDurable struct {
+	BatchReport
+	IsUnsealed bool // as in AppendResponse
+}
 
 // Kind implements Body.
 func (BatchDurable) Kind() MessageKind { return KindBatchDurable }
 
 // AppendTo implements Body.
-func (m BatchDurable) AppendTo(buffer []byte) []byte { return m.appendTo(buffer) }
+func (m BatchDurable) AppendTo(buffer []byte) []byte {
+	return appendUnsealedField(m.appendTo(buffer), m.IsUnsealed)
+}
 
 // DecodeBatchDurable reads the body of a KindBatchDurable message.
-func DecodeBatchDurable(d *Decoder) BatchDurable { return BatchDurable{decodeBatchReport(d)} }
+func DecodeBatchDurable(d *Decoder) BatchDurable {
+	return BatchDurable{decodeBatchReport(d), d.readUnsealedField()}
+}
 
 // BatchCommitted stands for a CommitNotice of the last entry of each included record.
 type BatchCommitted struct{ BatchReport }
@@ -114,7 +121,7 @@ func DecodeBatchCommitted(d *Decoder) BatchCommitted { return BatchCommitted{dec
 // BatchOrigins follows a Batch that has forwarded entries.
 type BatchOrigins struct {
 	Number uint64
-	// Quorum is the number of recipients whose acknowledgements commit a record.
+	// Quorum is the majority of each record's voters.
 	Quorum uint8
 	// Hosts lists the recipients that wait for an entry. Each gets a BatchStored from the other recipients.
 	Hosts []HostID
@@ -142,14 +149,21 @@ func DecodeBatchOrigins(d *Decoder) BatchOrigins {
 	return m
 }
 
-// BatchStored is a copy of a BatchDurable for one of BatchOrigins.Hosts.
-type BatchStored struct{ BatchReport }
+// BatchStored is a copy of a BatchDurable for one of BatchOrigins.Hosts, or the same report of the batch's sender.
+type BatchStored struct {
+	BatchReport
+	IsUnsealed bool // as in AppendResponse
+}
 
 // Kind implements Body.
 func (BatchStored) Kind() MessageKind { return KindBatchStored }
 
 // AppendTo implements Body.
-func (m BatchStored) AppendTo(buffer []byte) []byte { return m.appendTo(buffer) }
+func (m BatchStored) AppendTo(buffer []byte) []byte {
+	return appendUnsealedField(m.appendTo(buffer), m.IsUnsealed)
+}
 
 // DecodeBatchStored reads the body of a KindBatchStored message.
-func DecodeBatchStored(d *Decoder) BatchStored { return BatchStored{decodeBatchReport(d)} }
+func DecodeBatchStored(d *Decoder) BatchStored {
+	return BatchStored{decodeBatchReport(d), d.readUnsealedField()}
+}

@@ -94,6 +94,8 @@ type AppendResponse struct {
 	Term     uint64 // of the sender's entry at Match, or zero if a snapshot has replaced that entry
 	CanApply bool   // as in HeartbeatResponse, so that a new leader need not wait for its first heartbeat
 	Stable   bool   // likewise
+	// IsUnsealed says that one fault of the sender's disk could lose the latest of these entries without a trace.
+	IsUnsealed bool
 }
 
 // Kind implements Body.
@@ -104,13 +106,13 @@ func (m AppendResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Match)
 	buffer = AppendUvarint(buffer, m.Term)
 	buffer = AppendBool(buffer, m.CanApply)
-	return AppendBool(buffer, m.Stable)
+	return appendUnsealedField(AppendBool(buffer, m.Stable), m.IsUnsealed)
 }
 
 // DecodeAppendResponse reads the body of a KindAppendResponse message.
 func DecodeAppendResponse(d *Decoder) AppendResponse {
 	m := AppendResponse{Match: d.ReadUvarint(), Term: d.ReadUvarint(), CanApply: d.ReadBool(), Stable: d.ReadBool()}
-	d.SkipFields()
+	m.IsUnsealed = d.readUnsealedField()
 	return m
 }
 

@@ -1,0 +1,28 @@
+package main
+
+var sealDefects = []defect{
+	// The commit rule.
+	{"fast quorum is a majority", "raft/quorum.go", "(voterCount/2 + 1) + 2", "(voterCount/2 + 1) + 1"},
+	{"unsealed response counts as sealed", "raft/replication.go", "if !m.IsUnsealed {", "if true {"},
+	{"unsealed batch counts as sealed", "raft/stream_commit.go", "f.canApply, IsUnsealed: m.IsUnsealed}", "f.canApply}"},
+	{"leader's unsealed write counts as sealed", "raft/commit.go", "if !r.environment.HasUnsealedWrite() {", "if true {"},
+	{"origin commits with an unsealed majority", "raft/early_commit.go", "b.early.quorum+1", "b.early.quorum"},
+	{"origin counts an unsealed report as sealed", "raft/early_commit.go", "; !report.IsUnsealed {", "; true {"},
+	{"leader reports an unwritten batch", "raft/early_commit.go", "slices.ContainsFunc(b.records, sentRecord.isUnwritten)", "false"},
+
+	// The flags of acknowledgements.
+	{"unsealed response lacks its flag", "raft/follower.go", ", IsUnsealed: r.environment.HasUnsealedWrite()", ""},
+	{"unsealed batch lacks its flag", "raft/batch_receiver.go", ", IsUnsealed: e.HasUnsealedWrite()", ""},
+	{"leader's unsealed report lacks its flag", "raft/early_commit.go", ", IsUnsealed: e.HasUnsealedWrite()", ""},
+
+	// What is sealed.
+	{"vote is unsealed", "wal/batch.go", "state.HasFields(), true", "state.HasFields(), b.needsSeal"},
+	{"snapshot file is deleted before a seal", "loop/seal.go", " || r.raft.GetSnapshot().File != 0", ""},
+	{"write is unsealed before the finalization", "raft/seal.go", "!e.IsProtocol6Finalized || ", ""},
+	{"host of a sole voter omits seals", "raft/seal.go", "s.soleVoterCount > 0 || ", ""},
+
+	// Progress.
+	{"overdue fast quorum waits for a tick", "loop/timer.go", ", l.environment.GetFastQuorumDeadline()", ""},
+	{"seal request is not repeated", "raft/leader.go", "r.repeatSealRequests()", ""},
+	{"seal request has no duration", "raft/seal.go", "e.Now < s.requiredUntil || ", ""},
+}

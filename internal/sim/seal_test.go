@@ -1,0 +1,196 @@
+package sim
+
+import (
+	"cmp"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// drawTailLossSettings is drawSettings for hosts that are busy enough to have unsealed frames, and of which one loses them.
+func drawTailLossSettings(random *rand.Rand) settings {
+	s := pick(random, drawSettings, drawSettings, drawExtensionSettings)(random)
+	s.callInterval = s.electionTimeout / 40
+	s.diskDelay, s.networkDelay = min(s.diskDelay, s.electionTimeout/100), min(s.networkDelay, s.electionTimeout/100)
+	for count := 1 + len(s.faultKinds)/2; count > 0 && !s.isGraceful; count-- {
+		s.faultKinds = append(s.faultKinds, faultKind{name: "tail loss", inject: injectTailLoss})
+	}
+	return s
+}
+
+func TestSeedsWithLostTails(t *testing.T) {
+	runSeed := func(seed uint64) Report {
+		var trace io.Writer
+		if seed == uint64(*traceSeed) {
+			trace = os.Stdout
+		}
+		return runWithSettings(drawTailLossSettings, seed, trace)
+	}
+	totals := map[string]int{}
+	runInParallel(runSeed, *firstSeed, cmp.Or(*seedCount, 100), func(seed uint64, report *Report) bool {
+		for name, value := range report.Counts {
+			totals[name] += value
+		}
+		if report.Err != nil {
+			t.Errorf("seed %d: %v", seed, report.Err)
+		}
+		return !t.Failed()
+	})
+	for _, name := range []string{"unsealed write", "lost an unsealed tail", "audit without the unsealed tail", "seal request"} {
+		if t.Logf("%s: %d", name, totals[name]); totals[name] == 0 && *seedCount == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
+}
+
+// waitForUnsealedWrites commits entries until every running host's last write is unsealed.
+func (s *script) waitForUnsealedWrites() {
+	isSealed := func(h *host) bool { return h.process != nil && len(h.disk.tail.frames) == 0 }
+	for attemptCount := 0; attemptCount == 0 || slices.ContainsFunc(s.hosts, isSealed); attemptCount++ {
+		s.require(attemptCount < 100, "a host seals every write")
+		s.commitEntries(1, 1)
+		s.runFor(commitDelay / 2)
+	}
+}
+
+// countWrites returns the number of host id's writes during action, and of those that are sealed.
+func (s *script) countWrites(id wire.HostID, action func()) (totalCount, sealedCount uint64) {
+	stats := s.getStats(id)
+	totalCount, unsealedCount := stats.Syncs.Load(), stats.UnsealedSyncs.Load()
+	action()
+	totalCount = stats.Syncs.Load() - totalCount
+	return totalCount, totalCount - (stats.UnsealedSyncs.Load() - unsealedCount)
+}
+
+func TestBusyHostSealsFewWritesAndItsLastOne(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(200) })
+		s.require(sealedCount < totalCount/4, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
+		s.waitForUnsealedWrites()
+		s.runFor(electionTimeout/10 + commitDelay)
+		for _, h := range s.hosts {
+			s.require(len(h.disk.tail.frames) == 0, "host %d has unsealed frames after a heartbeat interval", h.id)
+		}
+	})
+}
+
+// The leader and the hosts that lack the entry are cut off in turn, so the host that lost its tail decides the election.
+func TestEntryOfABareMajoritySurvivesALostTail(t *testing.T) {
+	runBatchVariants(t, getBatchSettings(5), map[string]wire.HostID{"leader": 1, "follower": 2}, func(s *script, origin wire.HostID) {
+		s.waitForUnsealedWrites()
+		s.partition([]wire.HostID{1, 2, 3}, []wire.HostID{4, 5})
+		c := s.getReplica(origin).propose(0)
+		s.waitUntil(2*commitDelay, "the result", c.request.IsDone)
+		s.waitForSuccess(c)
+		s.loseTailAndElect(3, 4, 5)
+	})
+}
+
+func TestEntryOfAFastQuorumSurvivesALostTail(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		s.waitForUnsealedWrites()
+		s.partition([]wire.HostID{1, 2, 3, 4}, []wire.HostID{5})
+		s.commitEntries(1, 1)
+		s.require(len(s.getHost(3).disk.tail.frames) > 0, "host 3 has sealed the entry")
+		s.loseTailAndElect(3, 4, 5)
+	})
+}
+
+// loseTailAndElect cuts all power, and lets survivors return first. The first of them has lost its unsealed frames.
+func (s *script) loseTailAndElect(survivors ...wire.HostID) {
+	term := s.getRaft(1).GetTerm()
+	s.getHost(survivors[0]).loseUnsealedTail(0)
+	for _, h := range s.hosts {
+		h.disk.memory.Crash(nil)
+		h.crash(true)
+	}
+	s.healNetwork()
+	for _, id := range survivors {
+		s.getHost(id).start()
+	}
+	s.runFor(5 * electionTimeout) // they elect a leader, unless a peer's watermark reveals the loss
+	for _, h := range s.hosts {
+		h.start()
+	}
+	s.commitEntries(s.waitForLeader(5*electionTimeout, term).getHostID(), 1)
+}
+
+func TestBareMajoritySealsEveryWriteUntilTheOthersReturn(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		s.getHost(4).crash(false)
+		s.getHost(5).crash(false)
+		s.commitBatches(50)
+		requestCount := 0
+		observer := s.observeMessages(func(m message) {
+			if m.Kind == wire.KindSealRequest {
+				requestCount++
+			}
+		})
+		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(200) })
+		observer.stop()
+		s.require(sealedCount == totalCount && requestCount < 20,
+			"host 2 has sealed %d of %d writes after %d requests", sealedCount, totalCount, requestCount)
+		s.getHost(4).start()
+		s.runFor(3 * electionTimeout)
+		s.waitForUnsealedWrites()
+	})
+}
+
+func TestSlowDiskOfOneOfThreeVotersDelaysNoCommit(t *testing.T) {
+	runBatchVariants(t, getBatchSettings(3), map[string]wire.HostID{"leader": 1, "follower": 3}, func(s *script, slowHost wire.HostID) {
+		s.waitForUnsealedWrites()
+		s.getHost(slowHost).disk.extraDelay = 5 * commitDelay
+		for range 300 {
+			s.waitUntil(2*commitDelay, "the result", s.getReplica(1).propose(0).request.IsDone)
+		}
+	})
+}
+
+func TestLostSealRequestIsRepeated(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.waitForUnsealedWrites()
+		s.getHost(3).crash(false)
+		lost := s.holdMessages(wire.KindSealRequest, 1, 2)
+		c := s.getReplica(1).propose(0)
+		s.waitForFrames(lost).stop()
+		s.require(!c.request.IsDone(), "the entry has committed without a seal")
+		s.waitUntil(electionTimeout/3, "the result", c.request.IsDone)
+	})
+}
+
+func TestHostWithASoleVoterSealsEveryWrite(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		other := s.selectGroup(2)
+		other.waitForSuccess(other.changeMember(1, wire.ChangeRemove, 2))
+		other.waitForSuccess(other.changeMember(1, wire.ChangeRemove, 3))
+		totalCount, sealedCount := s.countWrites(1, func() { s.commitBatches(50) })
+		s.require(sealedCount == totalCount, "host 1 has sealed %d of %d writes", sealedCount, totalCount)
+	})
+}
+
+func TestHostSealsEveryWriteUntilTheUpgradeIsFinalized(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		injectUpgrade(s.getHost(1), 0)
+		s.runFor(10 * electionTimeout)
+		s.startBatches()
+		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(50) })
+		s.require(sealedCount == totalCount, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
+	})
+}
+
+func TestOriginOfThreeVotersCommitsUnsealedWithTheLeadersReport(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.waitForUnsealedWrites()
+		defer s.holdAcknowledgements(1, 2, 3).stop()
+		s.getHost(1).disk.extraDelay = commitDelay / 2
+		toOrigin := s.holdAcknowledgements(2, 3) // so that it does not overtake the batch
+		c := s.getReplica(2).propose(0)
+		s.runFor(commitDelay / 3)
+		s.releaseFrames(toOrigin)
+		s.waitUntil(commitDelay, "the result", c.request.IsDone)
+	})
+}
