@@ -14,6 +14,9 @@ import (
 // It works on any replica, and waits through elections and transfers. It returns within two election timeouts, or
 // when ctx is done. The result's Outcome then says what is certain, and the error gives the cause.
 func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
+	if ctx.Err() == nil && g.refuseEarly(data) {
+		return g.refusal.Wait()
+	}
 	return g.call(ctx, g.newProposal(wire.EntryCommand, data))
 }
 
@@ -30,7 +33,7 @@ func (g *Group) ProposeAsync(data []byte) *Future {
 
 // refuseEarly reports whether congestion refuses an asynchronous proposal of data, whose result is then g.refusal.
 func (g *Group) refuseEarly(data []byte) bool {
-	return g.run == nil && len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(data)
+	return g.run == nil && len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(request.PriorityNormal, 0, data)
 }
 
 // ReadBarrier returns once this replica has applied every entry that was committed before the call, so that reading

@@ -7,45 +7,58 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
-func TestIntakeLimitsOnlyABacklogThatOutlastsABurst(t *testing.T) {
-	var intake Intake
-	for _, pass := range []struct {
-		now           time.Duration
-		hasBacklog    bool
-		expectedLimit int
+// intakeHost dispatches 10 MB/s.
+type intakeHost struct {
+	intake Intake
+	quota  HostQuota
+	load   HostLoad
+	now    time.Duration
+}
+
+// runFor returns the limit after duration, in which queuedBytes wait for the loop.
+func (h *intakeHost) runFor(duration time.Duration, queuedBytes int, isSaturated bool) int {
+	for end := h.now + duration; h.now < end; {
+		h.now += time.Millisecond
+		h.load.takenBytes += 10_000
+		h.intake.Update(h.now, time.Second, &h.quota, &h.load, queuedBytes, isSaturated)
+	}
+	return int(h.quota.intakeLimitBytes.Load())
+}
+
+func TestIntakeLimitsOnlyALastingBacklogOfABusyHost(t *testing.T) {
+	for name, test := range map[string]struct {
+		duration                  time.Duration
+		queuedBytes, backlogBytes int
+		isSaturated, isLimited    bool
 	}{
-		{1000 * time.Millisecond, true, 0},
-		{1100 * time.Millisecond, true, 0},
-		{1200 * time.Millisecond, true, 0},
-		{1250 * time.Millisecond, true, 3000},
-		{1300 * time.Millisecond, true, 3000},
-		{1350 * time.Millisecond, false, 0},
-		{2000 * time.Millisecond, true, 0},
+		"a burst":                          {duration: 200 * time.Millisecond, queuedBytes: 1 << 30},
+		"a short queue":                    {duration: time.Second, queuedBytes: 1 << 20, isSaturated: true},
+		"full windows on an idle host":     {duration: time.Second, backlogBytes: 1 << 30},
+		"full windows on a saturated host": {duration: time.Second, backlogBytes: 2 << 20, isSaturated: true, isLimited: true},
+		"a loop that is behind":            {duration: time.Second, queuedBytes: 2 << 20, isLimited: true},
 	} {
-		if limit := intake.RecordPass(pass.now, time.Second, 1000, pass.hasBacklog); limit != pass.expectedLimit {
-			t.Errorf("the limit at %v is %d, expected %d", pass.now, limit, pass.expectedLimit)
+		var h intakeHost
+		h.runFor(2*time.Second, 0, false)
+		h.load.BacklogBytes = test.backlogBytes
+		if limit := h.runFor(test.duration, test.queuedBytes, test.isSaturated); limit != 0 != test.isLimited {
+			t.Errorf("%s: the limit is %d, expected one: %t", name, limit, test.isLimited)
 		}
 	}
 }
 
-func TestIntakeLimitRefusesOnlyUnfencedProposals(t *testing.T) {
-	quota := GroupQuota{Host: &HostQuota{LimitBytes: 1 << 20}}
-	quota.Host.GroupCount.Store(1)
-	quota.Host.SetIntakeLimit(0)
-	for fence, expected := range []bool{false, true} {
-		if actual := quota.Charge(&request.Request{Kind: request.KindPropose, Fence: uint64(fence)}, false); actual != expected {
-			t.Errorf("a proposal with the fence %d is admitted: %t, expected %t", fence, actual, expected)
+func TestIntakeLimitFollowsTheRateAndLastsAsLongAsItRefuses(t *testing.T) {
+	h := intakeHost{quota: HostQuota{LimitBytes: 1 << 30}, load: HostLoad{usedBytes: 5_000_000}}
+	if limit := h.runFor(3*time.Second, 1<<30, true); limit < 5_600_000 || limit > 5_650_000 {
+		t.Errorf("the limit is %d, expected the 5,000,000 bytes in flight and the 625,000 of ET/16", limit)
+	}
+	group := GroupQuota{Host: &h.quota}
+	fillQuota(&group, &request.Request{})
+	for range 10 {
+		if !group.RefuseEarly(request.PriorityNormal, 0, nil) || h.runFor(100*time.Millisecond, 0, true) == 0 {
+			t.Fatal("the limit has ended during refusals")
 		}
 	}
-}
-
-func TestLimitAdmitsTheRestOfABatch(t *testing.T) {
-	quota := GroupQuota{Host: &HostQuota{LimitBytes: 1 << 20}}
-	quota.Host.GroupCount.Store(1)
-	quota.SetLimit(1)
-	for index, call := range []struct{ isBatchTail, expected bool }{{false, true}, {true, true}, {false, false}} {
-		if actual := quota.Charge(&request.Request{Kind: request.KindPropose}, call.isBatchTail); actual != call.expected {
-			t.Errorf("call %d is admitted: %t, expected %t", index, actual, call.expected)
-		}
+	if limit := h.runFor(300*time.Millisecond, 0, true); limit != 0 {
+		t.Errorf("the limit is %d after the last refusal, expected none", limit)
 	}
 }

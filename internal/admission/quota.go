@@ -1,19 +1,28 @@
-// Package admission decides which calls enter a host.
+// Package admission decides which calls enter a host, and in which order the waiting ones proceed.
 //
 // One controller, Window, limits each group's proposals between their dispatch and their Apply to what the group
-// finishes within a target latency, whichever stage is slowest. Further proposals wait in order. While they keep
+// finishes within a target latency, whichever stage is slowest. Further proposals wait in a FairQueue. While they keep
 // waiting, the window also limits the group's Quota, so that callers are refused before anything is allocated for them.
-// That limit always admits more than the window dispatches, so refusals never lower the rate of commits.
-// See journal/admission.md.
+// That limit always admits more than the window dispatches, so refusals never lower the rate of commits. Intake sets a
+// second limit, for all groups of a host that is short of CPU time. Both limits refuse their largest user first.
+// See journal/admission.md and journal/priorities.md.
 package admission
 
 import (
 	"errors"
-	"math"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/budget"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+// highReserveDivisor gives the part of HostQuota.LimitBytes that only calls of a high priority can use.
+const highReserveDivisor = 16
+
+// The bits of request.Request.Charges, which name the limits that a call counts towards besides LimitBytes.
+const (
+	chargeGroupLimit uint8 = 1 << iota
+	chargeIntakeLimit
 )
 
 // HostQuota counts the bytes of a host's calls that have no result yet. Any goroutine may use it.
@@ -26,32 +35,45 @@ type HostQuota struct {
 	// Outcomes counts the proposals that have ended after their admission, or were refused it, by request.Outcome.
 	Outcomes [request.Committed + 1]atomic.Uint64
 
-	// While isIntakeLimited is set, intakeCount is the number of unfenced proposals that may still enter.
-	isIntakeLimited atomic.Bool
-	intakeCount     atomic.Int64
+	usage usage
+	// intakeLimitBytes, unless it is zero, limits each element of usage.intakeBytes.
+	intakeLimitBytes atomic.Int64
+	hasIntakeRefusal atomic.Bool
+}
+
+// usage holds the counters that a group and its host both have.
+type usage struct {
+	// highBytes counts the calls of a high priority.
+	highBytes atomic.Int64
+	// intakeBytes counts, for each priority, the proposals that were admitted while the host's intake had a limit.
+	intakeBytes [request.PriorityCount]atomic.Int64
 }
 
 // IsLimiting reports whether a backlog has lowered the quota of a group, or the intake of the host. h may be nil.
 func (h *HostQuota) IsLimiting() bool {
-	return h != nil && (h.LimitedGroupCount.Load() > 0 || h.isIntakeLimited.Load())
+	return h != nil && (h.LimitedGroupCount.Load() > 0 || h.intakeLimitBytes.Load() != 0)
 }
 
-// SetIntakeLimit lets count more unfenced proposals enter, or any number if count is math.MaxInt. See Intake.
-func (h *HostQuota) SetIntakeLimit(count int) {
-	if isLimited := count < math.MaxInt; isLimited || h.isIntakeLimited.Load() {
-		h.intakeCount.Store(int64(count))
-		h.isIntakeLimited.Store(isLimited)
+// SetIntakeLimit limits the bytes of all groups' proposals, or lifts the limit if limitBytes is zero. See Intake.
+func (h *HostQuota) SetIntakeLimit(limitBytes int) {
+	if h.intakeLimitBytes.Load() != int64(limitBytes) {
+		h.intakeLimitBytes.Store(int64(limitBytes))
 	}
 }
+
+// TakeIntakeRefusal reports whether the limit of the intake has refused a proposal since the previous call.
+func (h *HostQuota) TakeIntakeRefusal() bool { return takeFlag(&h.hasIntakeRefusal) }
 
 // GroupQuota is one group's part of a HostQuota. Any goroutine may use it.
 type GroupQuota struct {
 	Host *HostQuota
-	// bytes counts all calls, proposalBytes the proposals among them, and fencedBytes the fenced proposals. limitBytes,
-	// unless it is zero, limits each of the last two.
-	bytes, proposalBytes, fencedBytes, limitBytes atomic.Int64
-	hasFailedProposal                             atomic.Bool
-	hasRefusedProposal                            atomic.Bool
+	// bytes counts all calls. limitBytes, unless it is zero, limits the proposals of each priority in shares.
+	bytes, limitBytes atomic.Int64
+	usage             usage
+	// shares is set before the first limit.
+	shares             atomic.Pointer[callerShares]
+	hasFailedProposal  atomic.Bool
+	hasRefusedProposal atomic.Bool
 }
 
 // SetLimit limits the bytes of the group's proposals, or lifts the limit if limitBytes is zero. Only the loop calls it.
@@ -59,6 +81,9 @@ func (q *GroupQuota) SetLimit(limitBytes int) {
 	previous := q.limitBytes.Load()
 	if previous == int64(limitBytes) || q.Host == nil {
 		return
+	}
+	if q.shares.Load() == nil {
+		q.shares.Store(new(callerShares))
 	}
 	q.limitBytes.Store(int64(limitBytes))
 	if previous == 0 {
@@ -69,16 +94,20 @@ func (q *GroupQuota) SetLimit(limitBytes int) {
 }
 
 // Charge counts a call that has not been submitted, until it ends. It reports false, and charges nothing, if the group
-// has no room. isBatchTail marks the members of a batch after the first, which the first has passed SetLimit for.
+// has no room. isBatchTail marks the members of a batch after the first, which the first has passed the limits for.
 func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 	size := request.GetSize(call.Data)
-	isLimited := call.Kind == request.KindPropose && !isBatchTail && q.isAtLimit(call.Fence != 0)
-	if !isLimited && call.Kind == request.KindPropose && call.Fence == 0 && q.Host.isIntakeLimited.Load() {
-		isLimited = q.Host.intakeCount.Add(-1) < 0
+	priority, caller := call.GetFlow()
+	if call.Kind == request.KindPropose {
+		charges, hasRoom := q.checkLimits(priority, caller, size)
+		if !hasRoom && !isBatchTail {
+			q.countRefusal(call.Kind)
+			return false
+		}
+		call.Charges = charges
 	}
-	totalBytes, groupBytes := q.addBytes(call, size)
-	if isLimited ||
-		!budget.Fits(q.Host.LimitBytes, int(q.Host.GroupCount.Load()), totalBytes-size, groupBytes-size, size) {
+	// The bytes are added first, so that concurrent calls cannot exceed LimitBytes together.
+	if q.addBytes(call, size); !q.hasMemory(priority, size, size) {
 		q.addBytes(call, -size)
 		q.countRefusal(call.Kind)
 		return false
@@ -88,44 +117,67 @@ func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 }
 
 // RefuseEarly reports whether an unfenced proposal of data is refused, before anything has been allocated for it.
-func (q *GroupQuota) RefuseEarly(data []byte) bool {
-	host := q.Host
-	hasIntake := !host.isIntakeLimited.Load() || host.intakeCount.Load() > 0
-	if hasIntake && !q.isAtLimit(false) && budget.Fits(
-		host.LimitBytes, int(host.GroupCount.Load()), int(host.Bytes.Load()), int(q.bytes.Load()),
-		request.GetSize(data),
-	) {
+func (q *GroupQuota) RefuseEarly(priority request.Priority, caller request.CallerID, data []byte) bool {
+	size := request.GetSize(data)
+	if _, hasRoom := q.checkLimits(priority, caller, size); hasRoom && q.hasMemory(priority, size, 0) {
 		return false
 	}
 	q.countRefusal(request.KindPropose)
 	return true
 }
 
-// isAtLimit counts only the backlog, so that a call which is larger than the limit can be admitted too. Fenced calls
-// compete only with each other, because leader jobs must get their work done while clients are being refused.
-func (q *GroupQuota) isAtLimit(isFenced bool) bool {
-	limit := q.limitBytes.Load()
-	if isFenced {
-		return limit != 0 && q.fencedBytes.Load() >= max(limit, initialWindowBytes)
+// checkLimits returns the limits that are in force for a proposal, and whether they all have room for it.
+func (q *GroupQuota) checkLimits(priority request.Priority, caller request.CallerID, size int) (charges uint8, hasRoom bool) {
+	hasRoom = true
+	if limit := int(q.limitBytes.Load()); limit != 0 {
+		charges, hasRoom = chargeGroupLimit, q.shares.Load().hasRoom(limit, priority, caller, size)
 	}
-	return limit != 0 && q.proposalBytes.Load() >= limit
-}
-
-func (q *GroupQuota) addBytes(call *request.Request, size int) (totalBytes, groupBytes int) {
-	if call.Kind == request.KindPropose {
-		q.proposalBytes.Add(int64(size))
-		if call.Fence != 0 {
-			q.fencedBytes.Add(int64(size))
+	host := q.Host
+	if limit := int(host.intakeLimitBytes.Load()); limit != 0 {
+		charges |= chargeIntakeLimit
+		totalBytes, ownBytes := int(host.usage.intakeBytes[priority].Load()), int(q.usage.intakeBytes[priority].Load())
+		if hasRoom && !isWithinShare(limit, max(int(host.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
+			hasRoom = false
+			setFlag(&host.hasIntakeRefusal)
 		}
 	}
-	return int(q.Host.Bytes.Add(int64(size))), int(q.bytes.Add(int64(size)))
+	return charges, hasRoom
+}
+
+// hasMemory applies LimitBytes to a call of size, of which the counters include chargedBytes.
+func (q *GroupQuota) hasMemory(priority request.Priority, size, chargedBytes int) bool {
+	host := q.Host
+	fits := func(limitBytes int, totalBytes, groupBytes *atomic.Int64) bool {
+		return budget.Fits(limitBytes, int(host.GroupCount.Load()),
+			int(totalBytes.Load())-chargedBytes, int(groupBytes.Load())-chargedBytes, size)
+	}
+	reserveBytes := host.LimitBytes / highReserveDivisor
+	return fits(host.LimitBytes-reserveBytes, &host.Bytes, &q.bytes) ||
+		priority.IsHigh() && fits(reserveBytes, &host.usage.highBytes, &q.usage.highBytes)
+}
+
+func (q *GroupQuota) addBytes(call *request.Request, size int) {
+	q.Host.Bytes.Add(int64(size))
+	q.bytes.Add(int64(size))
+	priority, caller := call.GetFlow()
+	if priority.IsHigh() {
+		q.Host.usage.highBytes.Add(int64(size))
+		q.usage.highBytes.Add(int64(size))
+	}
+	if call.Charges&chargeIntakeLimit != 0 {
+		q.Host.usage.intakeBytes[priority].Add(int64(size))
+		q.usage.intakeBytes[priority].Add(int64(size))
+	}
+	if call.Charges&chargeGroupLimit != 0 {
+		q.shares.Load().addBytes(priority, caller, size)
+	}
 }
 
 func (q *GroupQuota) countRefusal(kind request.Kind) {
 	q.Host.Refusals.Add(1)
 	if kind == request.KindPropose {
 		q.Host.Outcomes[request.NotLeader].Add(1)
-		q.hasRefusedProposal.Store(true)
+		setFlag(&q.hasRefusedProposal)
 	}
 }
 
@@ -146,6 +198,13 @@ func (q *GroupQuota) Release(call *request.Request) {
 func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false) }
 
 // TakeRefusal reports whether a proposal has been refused since the previous call.
-func (q *GroupQuota) TakeRefusal() bool {
-	return q.hasRefusedProposal.Load() && q.hasRefusedProposal.Swap(false)
+func (q *GroupQuota) TakeRefusal() bool { return takeFlag(&q.hasRefusedProposal) }
+
+// setFlag and takeFlag write only to change flag, so that the cores keep sharing its cache line.
+func setFlag(flag *atomic.Bool) {
+	if !flag.Load() {
+		flag.Store(true)
+	}
 }
+
+func takeFlag(flag *atomic.Bool) bool { return flag.Load() && flag.Swap(false) }

@@ -17,7 +17,7 @@ func TestWaitingReadsDoNotCountTowardsTheLimitOfProposals(t *testing.T) {
 				t.Fatalf("a read with fence %d was refused", fence)
 			}
 		}
-		if quota.RefuseEarly(nil) || !quota.Charge(&request.Request{Fence: fence}, false) {
+		if quota.RefuseEarly(request.PriorityNormal, 0, nil) || !quota.Charge(&request.Request{Fence: fence}, false) {
 			t.Errorf("a proposal with fence %d was refused although only reads are waiting", fence)
 		}
 	}

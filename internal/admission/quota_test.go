@@ -16,13 +16,13 @@ func TestLimitRefusesOnlyUnfencedProposals(t *testing.T) {
 			t.Errorf("call %d was refused", i)
 		}
 	}
-	if quota.Charge(&request.Request{}, false) || !quota.RefuseEarly(nil) {
+	if quota.Charge(&request.Request{}, false) || !quota.RefuseEarly(request.PriorityNormal, 0, nil) {
 		t.Error("a second unfenced proposal was admitted")
 	}
 	for _, call := range calls {
 		call.Abort(request.ErrClosed)
 	}
-	if bytes := quota.Host.Bytes.Load(); bytes != 0 || quota.RefuseEarly(nil) {
+	if bytes := quota.Host.Bytes.Load(); bytes != 0 || quota.RefuseEarly(request.PriorityNormal, 0, nil) {
 		t.Errorf("%d bytes are charged after all calls have ended, expected 0 and no refusal", bytes)
 	}
 }

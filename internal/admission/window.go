@@ -27,6 +27,12 @@ type HostLoad struct {
 	busyCount int
 	// completedAt is the time of the last completion in any window.
 	completedAt time.Duration
+	// takenBytes is the sum of all arguments of Window.Take.
+	takenBytes int
+	// BacklogBytes is the size of the proposals that wait for a window.
+	BacklogBytes int
+	// LogBytes counts the bytes that the host has passed to its log, for all groups and origins.
+	LogBytes int
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.
@@ -57,6 +63,7 @@ type Window struct {
 	saturatedSince time.Duration
 	// hasFoundCapacity says that a completion of the current backlog has exceeded the target latency.
 	hasFoundCapacity bool
+	logShare         logShare
 }
 
 // Completion describes the latest proposal that has been applied.
@@ -75,6 +82,9 @@ type Completion struct {
 	HasBacklog, HasRefusal bool
 	// FollowsElection says that the term in which the previously completed proposal was dispatched has ended.
 	FollowsElection bool
+	// Index is the proposal's, and HasOtherGroups says that its group shares the host.
+	Index          uint64
+	HasOtherGroups bool
 }
 
 func (w *Window) getLimit() int { return initialWindowBytes + w.extraBytes }
@@ -98,6 +108,8 @@ func (w *Window) GetUsedBytes() int { return w.usedBytes }
 // Take counts a dispatched proposal, and returns the bytes in flight with it.
 func (w *Window) Take(size int) Usage {
 	w.addBytes(size)
+	w.Host.takenBytes += size
+	w.logShare.countProposal(size)
 	return Usage{WindowBytes: int32(w.usedBytes), HostBytes: int32(min(w.Host.usedBytes, math.MaxInt32))}
 }
 
@@ -122,6 +134,7 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	meanBytes := float64(w.Host.usedBytes-w.usedBytes) / float64(max(w.Host.busyCount, 1))
 	target := newTarget(electionTimeout, &c, min(1+meanBytes/usedBytes, maxWeight))
 	latency := c.CommitLatency + c.ApplyLatency
+	commitWeight := w.logShare.computeWeight(now, electionTimeout, c.Index, w.Host.LogBytes)
 	w.latency = min(latency, target.latency)
 	wasDispatchedInBacklog := w.backlogSince != 0 && now-latency >= w.backlogSince
 	w.hasFoundCapacity = c.HasBacklog && (w.hasFoundCapacity || latency >= target.latency && wasDispatchedInBacklog)
@@ -129,6 +142,10 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	gain := w.computeGain(target, c.CommitLatency, c.ApplyLatency)
 	if c.IsUpperBound { // the limit stays as it is, as far as any ApplyLatency up to the bound would allow
 		gain = max(gain, min(float64(w.getLimit())/usedBytes, w.computeGain(target, c.CommitLatency, 0)))
+	}
+	if commitWeight < 1 && c.HasOtherGroups {
+		// All groups wait in the queues before the commit. The wait for Apply is the group's own.
+		gain = min(gain, w.computeGain(newTarget(electionTimeout, &c, commitWeight), c.CommitLatency, 0))
 	}
 	limit := int(usedBytes * min(gain, maxGain))
 	if gain >= 1 || c.IsUpperBound {

@@ -5,36 +5,39 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
 // maxPassSubmissions bounds the calls that the loop takes before it looks at its inbox again. Heartbeats and
 // acknowledgements would otherwise wait behind a flood of calls, until the groups lost their leaders.
 const maxPassSubmissions = 4 * maxStepSubmissions
 
+// backlogQuantumBytes gives a group about ten small calls in each turn, which can then share a record.
+const backlogQuantumBytes = 4 << 10
+
 // backlog holds the calls that have left the inbox and wait for a later pass of the loop.
 type backlog struct {
-	waiting fifo.Queue[loop.Submission]
+	waiting *admission.FairQueue[*task.Group, loop.Submission] // nil while it is empty
 	intake  admission.Intake
 }
 
-// selectPass returns the calls of the next pass, in the array of arrivals, and how many more may wait.
-func (b *backlog) selectPass(
-	now, electionTimeout time.Duration, arrivals []loop.Submission, maxCount int,
-) (selected []loop.Submission, freeCount int) {
-	selected = arrivals
-	if b.waiting.GetLength() > 0 || len(arrivals) > maxCount {
-		for _, submission := range arrivals {
-			b.waiting.Push(submission)
+// selectPass returns the calls of the next pass, in the array of arrivals.
+func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop.Submission, maxCount int) []loop.Submission {
+	if b.waiting == nil {
+		if len(arrivals) <= maxCount {
+			return arrivals
 		}
-		clear(arrivals)
-		selected = arrivals[:0]
+		b.waiting = &admission.FairQueue[*task.Group, loop.Submission]{QuantumBytes: backlogQuantumBytes}
 	}
-	for b.waiting.GetLength() > 0 && len(selected) < maxCount {
-		next := b.waiting.GetItems()[0]
-		b.waiting.Drop(1)
+	for _, submission := range arrivals {
+		priority, _ := submission.Request.GetFlow()
+		b.waiting.Push(priority, submission.Group, submission, submission.Request.GetBatchSize())
+	}
+	clear(arrivals)
+	selected := arrivals[:0]
+	b.waiting.FilterWhile(func() bool { return len(selected) < maxCount }, func(next loop.Submission) bool {
 		call := next.Request
 		// An old proposal would be appended, and then time out. Enough calls remain for the backlog to last.
 		isLate := now-call.StartedAt > electionTimeout && b.waiting.GetLength() > 2*maxPassSubmissions
@@ -43,15 +46,12 @@ func (b *backlog) selectPass(
 		} else {
 			selected = append(selected, next)
 		}
+		return false
+	})
+	if b.waiting.GetLength() == 0 {
+		b.waiting = nil
 	}
-	if b.waiting.GetLength() == 0 && b.waiting.GetCapacity() > 16*maxPassSubmissions {
-		b.waiting = fifo.Queue[loop.Submission]{}
-	}
-	limit := b.intake.RecordPass(now, electionTimeout, len(selected), b.waiting.GetLength() > 0)
-	if limit == 0 {
-		return selected, math.MaxInt
-	}
-	return selected, limit - b.waiting.GetLength()
+	return selected
 }
 
 // limitSubmissions moves the calls of input that exceed one pass to the backlog. The last pass takes all.
@@ -60,12 +60,13 @@ func (e *Engine) limitSubmissions(now time.Duration, input *loop.Input, isOpen b
 	if !isOpen {
 		maxCount = math.MaxInt
 	}
-	var freeCount int
-	input.Submissions, freeCount = e.backlog.selectPass(now, e.config.Loop.ElectionTimeout, input.Submissions, maxCount)
+	b, electionTimeout := &e.backlog, e.config.Loop.ElectionTimeout
+	input.Submissions = b.selectPass(now, electionTimeout, input.Submissions, maxCount)
 	if e.config.Quota != nil {
-		e.config.Quota.SetIntakeLimit(freeCount)
+		load, isSaturated := e.loop.GetLoad()
+		b.intake.Update(now, electionTimeout, e.config.Quota, load, b.waiting.GetBytes(), isSaturated)
 	}
-	if e.backlog.waiting.GetLength() > 0 {
+	if b.waiting != nil {
 		e.inbox.wakeLoop()
 	}
 }

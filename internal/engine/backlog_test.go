@@ -2,47 +2,37 @@ package engine
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
-func TestLoopThatCannotKeepUpRefusesProposalsOfAnyGroup(t *testing.T) {
-	const passTime, offeredCount = 50 * time.Millisecond, 10 * maxPassSubmissions
+func TestFloodOfOneGroupDelaysNoOtherCallByAPass(t *testing.T) {
 	var b backlog
-	quota := admission.GroupQuota{Host: &admission.HostQuota{LimitBytes: 1 << 40}}
-	now := time.Hour
-	runPass := func(count int) (selected []loop.Submission) {
-		for range count {
-			if call := (&request.Request{StartedAt: now}); !quota.RefuseEarly(nil) && quota.Charge(call, false) {
-				selected = append(selected, loop.Submission{Request: call})
-			}
-		}
-		now += passTime
-		selected, freeCount := b.selectPass(now, time.Second, selected, maxPassSubmissions)
-		quota.Host.SetIntakeLimit(freeCount)
-		return selected
+	flooded, other := &task.Group{}, &task.Group{}
+	var arrivals []loop.Submission
+	for range 10 * maxPassSubmissions {
+		arrivals = append(arrivals, loop.Submission{Group: flooded, Request: &request.Request{}})
 	}
-	for pass := range 100 {
-		selected := runPass(offeredCount)
-		if len(selected) != maxPassSubmissions {
-			t.Fatalf("pass %d has %d calls, expected %d", pass, len(selected), maxPassSubmissions)
-		}
-		if wait := now - selected[0].Request.StartedAt; pass >= 40 && wait > time.Second/3 {
-			t.Fatalf("a call of pass %d has waited for %v, expected about 250ms", pass, wait)
-		}
-		if !quota.Charge(&request.Request{Fence: 1}, false) {
-			t.Fatalf("a fenced proposal was refused after pass %d", pass)
-		}
+	b.selectPass(0, time.Second, arrivals, maxPassSubmissions)
+	later := []loop.Submission{
+		{Group: other, Request: &request.Request{}},
+		{Group: flooded, Request: &request.Request{Fence: 1}},
+		{Group: flooded, Request: &request.Request{Priority: request.PriorityHigh}},
+		{Group: other, Request: &request.Request{Priority: request.PriorityLow}},
 	}
-	for len(runPass(0)) > 0 {
-		quota.Host.Refusals.Store(0)
+	selected := b.selectPass(0, time.Second, slices.Clone(later), maxPassSubmissions)
+	if len(selected) != maxPassSubmissions {
+		t.Fatalf("the pass has %d calls, expected %d", len(selected), maxPassSubmissions)
 	}
-	if runPass(offeredCount); quota.Host.Refusals.Load() != 0 {
-		t.Error("a burst after the overload was refused")
+	for i, submission := range later {
+		if !slices.Contains(selected, submission) {
+			t.Errorf("call %d waits behind the flood", i)
+		}
 	}
 }
 
@@ -53,8 +43,8 @@ func TestLongBacklogRefusesOnlyOldProposalsWithoutAFence(t *testing.T) {
 	for range 3 * maxPassSubmissions {
 		arrivals = append(arrivals, loop.Submission{Request: &request.Request{StartedAt: time.Hour}})
 	}
-	selected, _ := b.selectPass(time.Hour, time.Second, arrivals, maxPassSubmissions)
-	if selected[0].Request != fenced || fenced.IsDone() {
+	selected := b.selectPass(time.Hour, time.Second, arrivals, maxPassSubmissions)
+	if !slices.Contains(selected, loop.Submission{Request: fenced}) || fenced.IsDone() {
 		t.Error("the old proposal with a fence is not in the pass")
 	}
 	if !unfenced.IsDone() || !errors.Is(unfenced.GetResult().Err, request.ErrOverloaded) {

@@ -153,6 +153,7 @@ func (l *Loop) encodeBatch() {
 	}
 	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
 	l.peers.EncodeWrite(&d.batch)
+	l.calls.Load.LogBytes += d.batch.Len()
 }
 
 func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {

@@ -1,10 +1,16 @@
 package loop
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
+
+// GetLoad returns the arguments of admission.Intake.Update that the loop knows.
+func (l *Loop) GetLoad() (load *admission.HostLoad, isSaturated bool) {
+	return &l.calls.Load, l.monitor.GetSample().IsSaturated
+}
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
 func (l *Loop) handleSubmission(submission Submission) {

@@ -93,10 +93,10 @@ var protocolDefects = []defect{
 	{"fenced proposal is forwarded", "proposal/proposal.go", "t.EnforceFence(item.request) && ", ""},
 	{
 		"fenced proposal is re-proposed", "proposal/proposal.go", "case call.Fence != 0:\n\t\t\tcall.Abort(request.ErrTermEnded)",
-		"case call.Fence != 0:\ncall.Fence = 0\np.pending.Push(pendingProposal{request: call})",
+		"case call.Fence != 0:\ncall.Fence = 0\np.addPending(call)",
 	},
-	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.urgent.GetLength() > 0 &&", "if false &&"},
 	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.window.Release(int(a.size))", "endAttempt(a)"},
+	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.mayHaveFenced &&", "if false &&"},
 	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForwards[source]", "false"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},
 	{

@@ -14,6 +14,6 @@ var engineDefects = []defect{
 	{"inbox takes frames without a bound", "engine/inbox.go", "b.filling.frameBytes >= limit && ", "limit < 0 && "},
 	{"closed engine accepts commands", "engine/inbox.go", "isOpen := !b.isClosed", "isOpen := true"},
 	{"calls are not watched", "engine/inbox.go", "e.watchdog.WatchCall(submission.Request)", ""},
-	{"backlog sets no intake limit", "engine/backlog.go", "limit - b.waiting.GetLength()", "math.MaxInt"},
+	{"groups share one queue of the backlog", "engine/backlog.go", "priority, submission.Group,", "priority, nil,"},
 	{"late fenced proposal is refused", "engine/backlog.go", " && call.Fence == 0", ""},
 }

@@ -30,8 +30,9 @@ func (t *Tracker) ExpireRequests() {
 	// A pass over a backlog costs a cache miss for each proposal. While the backlog drains, refuseLateProposals ends its
 	// proposals before their deadline, so only a cancellation requires the pass.
 	if t.proposals.window.GetExpectedLatency() == 0 || t.group.Quota.TakeFailure() {
-		filterPending(&t.proposals.pending, enforceDeadline)
+		t.proposals.filterBacklog(enforceDeadline)
 	}
+	filterPending(&t.proposals.pending, enforceDeadline)
 	filterPending(&t.proposals.urgent, enforceDeadline)
 	t.filterReadsAndOperations(enforceDeadline)
 	for _, committed := range t.proposals.committed.GetItems() {

@@ -38,7 +38,7 @@ func TestBacklogOfAHandoverIsNoOverload(t *testing.T) {
 	if !follower.raft.IsLeader() {
 		t.Fatal("host 2 does not lead after the transfer")
 	}
-	if quota.RefuseEarly(nil) {
+	if quota.RefuseEarly(request.PriorityNormal, 0, nil) {
 		t.Error("a proposal after the handover is refused as overloaded")
 	}
 }

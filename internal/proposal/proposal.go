@@ -16,13 +16,19 @@ import (
 // proposals holds a replica's proposals. Each moves from pending to attempts to committed. They belong to the replica
 // and not to a term: after a step-down the log, or the deadline, gives the result.
 type proposals struct {
-	// urgent holds the pending fenced proposals, membership changes and repeated attempts, which are dispatched first.
+	// urgent holds the pending membership changes and repeated attempts, which are dispatched first. The other proposals
+	// are in pending until a dispatch leaves one behind, and from then on in backlog until that is empty.
 	urgent, pending fifo.Queue[pendingProposal]
-	attempts        fifo.Queue[attempt]           // ascending by sequence and by term
-	committed       fifo.Queue[committedProposal] // ascending by index; kept until applied
+	backlog         *admission.FairQueue[request.CallerID, *request.Request] // or nil
+	attempts        fifo.Queue[attempt]                                      // ascending by sequence and by term
+	committed       fifo.Queue[committedProposal]                            // ascending by index; kept until applied
 	window          admission.Window
 	// isBlocked says that the last dispatch left proposals waiting for the window.
 	isBlocked bool
+	// mayHaveFenced is set if a pending proposal is fenced.
+	mayHaveFenced bool
+	// lateCheckAt is the earliest time of the next refuseLateProposals.
+	lateCheckAt time.Duration
 	// examined is the last committed index that has been searched for attempts.
 	examined uint64
 	// appliedTerm is the term of the last proposal that was applied.
@@ -88,21 +94,10 @@ func (t *Tracker) dispatchProposals() {
 	case t.raft.ShouldForward():
 		t.forwardProposals()
 	}
-	if p.urgent.GetLength() > 0 && !t.raft.IsLeader() {
-		p.urgent.Filter(func(item *pendingProposal) bool { return t.EnforceFence(item.request) })
+	if p.mayHaveFenced && !t.raft.IsLeader() {
+		p.mayHaveFenced = false
+		p.filterWaiting(t.EnforceFence)
 	}
-}
-
-func (p *proposals) hasPending() bool { return p.urgent.GetLength()+p.pending.GetLength() > 0 }
-
-// filterWaiting drops the pending proposals for whose call keep returns false.
-func (p *proposals) filterWaiting(keep func(*request.Request) bool) {
-	filterPending(&p.urgent, keep)
-	filterPending(&p.pending, keep)
-}
-
-func filterPending(queue *fifo.Queue[pendingProposal], keep func(*request.Request) bool) {
-	queue.Filter(func(item *pendingProposal) bool { return keep(item.request) })
 }
 
 // EnforceFence ends call if it is fenced to a term that the replica does not lead now, and reports whether it may
@@ -116,18 +111,22 @@ func (t *Tracker) EnforceFence(call *request.Request) bool {
 }
 
 // appendProposals appends the pending proposals in order. None passes one that stays pending, or a barrier would commit
-// before it. A membership change is exempt in both directions, because it may wait for long, or free the disk.
+// before it. A membership change is exempt in both directions, because it may wait for long, or free the disk. A fenced
+// proposal passes unfenced ones, which need more free space.
 func (t *Tracker) appendProposals() {
-	isHeld := false
-	t.filterWithinWindow(func(item *pendingProposal) bool {
+	isHeld, isFencedHeld := false, false
+	t.filterWithinWindow(func(item pendingProposal) bool {
+		call := item.request
 		switch {
-		case item.request.EntryKind == wire.EntryMembership:
-			return t.appendProposal(item.request)
-		case isHeld:
-			return t.EnforceFence(item.request)
+		case call.EntryKind == wire.EntryMembership:
+			return t.appendProposal(call)
+		case isFencedHeld || isHeld && call.Fence == 0:
+			return t.EnforceFence(call)
+		case t.appendProposal(call):
+			isHeld, isFencedHeld = true, call.Fence != 0
+			return true
 		}
-		isHeld = t.appendProposal(item.request)
-		return isHeld
+		return false
 	})
 }
 
@@ -205,7 +204,7 @@ func (t *Tracker) forwardProposals() {
 		}
 	}
 	isReady := t.canForward()
-	t.filterWithinWindow(func(item *pendingProposal) bool {
+	t.filterWithinWindow(func(item pendingProposal) bool {
 		if item.rejectedTerm == term || !isReady {
 			isReady = isReady && item.firstSequence == 0
 			return true

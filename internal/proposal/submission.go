@@ -38,23 +38,23 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 		call.Abort(request.ErrDiskFull)
 	case faults.DiskErr != nil && !t.raft.CanForward() && !t.raft.IsLeader():
 		call.Abort(faults.DiskErr)
-	case call.Fence != 0 || call.EntryKind == wire.EntryMembership:
+	case call.EntryKind == wire.EntryMembership:
 		if t.proposals.pending.GetLength() > 0 {
 			t.dispatchProposals() // it overtakes only those for which the window has no room
 		}
 		t.proposals.urgent.Push(pendingProposal{request: call})
 	default:
-		t.proposals.pending.Push(pendingProposal{request: call})
+		t.proposals.addPending(call)
 	}
+	t.proposals.mayHaveFenced = t.proposals.mayHaveFenced || call.Fence != 0
 }
 
 // EnableRetries lets the next flush send rejected proposals, transfer requests, redundancy checks and lost read
 // requests again.
 func (t *Tracker) EnableRetries() {
-	for _, pending := range [...][]pendingProposal{t.proposals.urgent.GetItems(), t.proposals.pending.GetItems()} {
-		for i := range pending {
-			pending[i].rejectedTerm = 0
-		}
+	urgent := t.proposals.urgent.GetItems()
+	for i := range urgent {
+		urgent[i].rejectedTerm = 0
 	}
 	operations := t.operations.GetItems()
 	for i := range operations {
@@ -105,6 +105,6 @@ func (t *Tracker) filterReadsAndOperations(keep func(*request.Request) bool) {
 // CountRequests returns the number of calls that t holds.
 func (t *Tracker) CountRequests() int {
 	p := &t.proposals
-	return p.urgent.GetLength() + p.pending.GetLength() + p.attempts.GetLength() + p.committed.GetLength() +
+	return p.countPending() + p.attempts.GetLength() + p.committed.GetLength() +
 		t.reads.unconfirmed.GetLength() + t.reads.waiters.GetLength() + t.operations.GetLength()
 }

@@ -27,8 +27,9 @@ type Host struct {
 	// after index. Proposals and reads use neither.
 	PublishView    func(wire.GroupID)
 	EnsureSnapshot func(group wire.GroupID, index uint64) (isStored bool, err error)
+	// Load sums the trackers' windows.
+	Load admission.HostLoad
 
-	load         admission.HostLoad
 	attemptCount uint64                   // numbers the proposal attempts, read requests and redundancy checks
 	lastForwards map[forwardSource]uint64 // see recordForward
 	entries      []wire.Entry             // scratch space
@@ -53,7 +54,7 @@ func (t *Tracker) Start(host *Host, replica *raft.Replica, group *task.Group) {
 	t.raft = replica
 	t.id = group.ID
 	t.group = group
-	t.proposals.window = admission.Window{Host: &host.load}
+	t.proposals.window = admission.Window{Host: &host.Load}
 }
 
 // Stop ends every call with request.ErrClosed, and releases the group's handle.
@@ -153,6 +154,9 @@ func (t *Tracker) GetWindowBytes() int { return t.proposals.window.GetUsedBytes(
 func (t *Tracker) Shrink() {
 	t.proposals.urgent.Shrink()
 	t.proposals.pending.Shrink()
+	if t.proposals.backlog.GetLength() == 0 {
+		t.proposals.backlog = nil
+	}
 	t.proposals.attempts.Shrink()
 	t.proposals.committed.Shrink()
 	t.reads.unconfirmed.Shrink()

@@ -95,7 +95,7 @@ func TestBacklogDropsCancelledAndLateProposals(t *testing.T) {
 	}
 	cancelled.Abort(context.Canceled)
 	runHousekeeping(time.Millisecond)
-	if count := leader.proposals.pending.GetLength(); count != 1 {
+	if count := leader.proposals.countPending(); count != 1 {
 		t.Errorf("%d proposals are pending after the cancellation, expected 1", count)
 	}
 	runHousekeeping(2 * time.Second)

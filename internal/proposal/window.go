@@ -9,7 +9,7 @@ import (
 
 // filterWithinWindow passes the pending proposals to dispatch while the window has room. Otherwise the next Apply or
 // housekeeping flushes t again.
-func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPending bool)) {
+func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPending bool)) {
 	p := &t.proposals
 	t.refuseLateProposals()
 	stallLimit := math.MaxInt
@@ -21,25 +21,29 @@ func (t *Tracker) filterWithinWindow(dispatch func(*pendingProposal) (staysPendi
 	hasRoom := func() bool {
 		return p.window.HasRoom() && p.window.GetUsedBytes() < stallLimit || t.mayHaveLostAttempts()
 	}
-	p.urgent.FilterWhile(hasRoom, dispatch)
-	p.pending.FilterWhile(hasRoom, dispatch)
+	p.dispatchWhile(hasRoom, dispatch)
 	p.isBlocked = p.hasPending() && !hasRoom()
 }
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.
 func (t *Tracker) refuseLateProposals() {
 	p := &t.proposals
+	e := t.host.Environment
 	latency := p.window.GetExpectedLatency()
-	if latency == 0 {
+	if latency == 0 || e.Now < p.lateCheckAt {
 		return
 	}
-	e := t.host.Environment
+	p.lateCheckAt = e.Now + lateCheckInterval.ToDuration(e.ElectionTimeout)
 	cutoff := t.getExpiryCutoff() + min(latency, maxExpectedLatency.ToDuration(e.ElectionTimeout)) +
 		latencyMargin.ToDuration(e.ElectionTimeout)
-	for p.pending.GetLength() > 0 && p.pending.GetItems()[0].request.StartedAt <= cutoff {
-		p.pending.GetItems()[0].request.Abort(request.ErrOverloaded)
-		p.pending.Drop(1)
-	}
+	p.changeBacklog(func() {
+		p.backlog.FilterOldest(func(call *request.Request) bool {
+			if call.StartedAt <= cutoff {
+				call.Abort(request.ErrOverloaded)
+			}
+			return call.StartedAt > cutoff
+		})
+	})
 }
 
 // mayHaveLostAttempts reports whether the window of a follower holds only attempts that are a quarter of an election
@@ -133,7 +137,7 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
 		IsUpperBound: isUpperBound, HasRefusal: t.group.Quota.TakeRefusal(),
-		FollowsElection: p.appliedTerm != t.raft.GetTerm(),
+		FollowsElection: p.appliedTerm != t.raft.GetTerm(), Index: last.index, HasOtherGroups: e.GroupCount > 1,
 	})
 	p.appliedTerm = last.term
 	p.committed.Drop(count)

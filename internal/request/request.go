@@ -71,6 +71,11 @@ type Request struct {
 	Quota     Quota // or nil
 	Kind      Kind
 	EntryKind wire.EntryKind
+	// Priority and Caller select the request's share of each queue; see GetFlow.
+	Priority Priority
+	// Charges belongs to Quota.
+	Charges uint8
+	Caller  CallerID
 
 	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
 	possibleAppends int16
@@ -90,6 +95,15 @@ const overheadBytes = 256
 
 // GetSize returns the number of bytes that a request with data is charged.
 func GetSize(data []byte) int { return len(data) + overheadBytes }
+
+// GetBatchSize returns the GetSize of r and of the rest of its batch.
+func (r *Request) GetBatchSize() int {
+	size := GetSize(r.Data)
+	for _, member := range r.getRestOfBatch() {
+		size += GetSize(member.Data)
+	}
+	return size
+}
 
 // HasDeadline reports whether the request ends within two election timeouts.
 func (r *Request) HasDeadline() bool {

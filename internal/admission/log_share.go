@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
+
+const (
+	// A window that causes more than ordinaryShare of its host's log aims for a shorter queue, down to minWeight times
+	// the usual one.
+	ordinaryShare, minWeight = 1.0 / 4, 1.0 / 8
+	// maxOriginCount bounds the multiple of a window's own bytes for which it answers, when other hosts propose in its
+	// group too. A host with few proposals is thus not limited for the flood of another.
+	maxOriginCount = 8
+	// shareDurationDivisor gives the part of the election timeout over which a share is averaged.
+	shareDurationDivisor = 32
+	// entryHeaderBytes is about what the log adds to the data of an entry.
+	entryHeaderBytes = 12
+)
+
+// logShare estimates the part of the host's log that one window causes. The log has the entries of all groups and
+// origins, so that is also the window's part of the work on the disks, the links and the loops of its group's hosts.
+type logShare struct {
+	// These count the window's proposals since sampledAt, and their size in the log.
+	proposalCount, proposalBytes int
+	sampledAt                    time.Duration
+	sampledIndex                 uint64
+	sampledLogBytes              int
+	// These are decaying sums of the bytes of the window, its group and its host.
+	windowBytes, groupBytes, hostBytes float64
+}
+
+// countProposal takes the argument of Window.Take.
+func (s *logShare) countProposal(size int) {
+	s.proposalCount++
+	s.proposalBytes += max(size-request.GetSize(nil), 0) + entryHeaderBytes
+}
+
+// computeWeight returns the multiple of the usual queueing delay, at most 1, that the window may cause before the commit.
+// index is that of the group's latest applied proposal, and logBytes is HostLoad.LogBytes.
+func (s *logShare) computeWeight(now, electionTimeout time.Duration, index uint64, logBytes int) float64 {
+	if s.proposalCount > 0 {
+		elapsed, duration := float64(now-s.sampledAt), float64(electionTimeout/shareDurationDivisor)
+		decay := duration / (duration + elapsed)
+		entryCount := float64(index - min(s.sampledIndex, index))
+		s.windowBytes = (s.windowBytes + float64(s.proposalBytes)) * decay
+		s.groupBytes = (s.groupBytes + entryCount*float64(s.proposalBytes)/float64(s.proposalCount)) * decay
+		s.hostBytes = (s.hostBytes + float64(logBytes-s.sampledLogBytes)) * decay
+		s.proposalCount, s.proposalBytes, s.sampledAt, s.sampledIndex, s.sampledLogBytes = 0, 0, now, index, logBytes
+	}
+	ownBytes := min(max(s.groupBytes, s.windowBytes), maxOriginCount*s.windowBytes)
+	if ownBytes <= ordinaryShare*s.hostBytes || s.hostBytes == 0 {
+		return 1
+	}
+	ratio := ordinaryShare * s.hostBytes / ownBytes
+	return max(ratio*ratio, minWeight)
+}
