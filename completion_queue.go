@@ -75,7 +75,7 @@ func (q *CompletionQueue[T]) acquireItem(group *Group, tag T) *queuedFuture[T] {
 	if !isReused {
 		item = new(queuedFuture[T])
 	}
-	item.queue, item.group, item.tag = q, group, tag
+	item.queue, item.group, item.tag = q, group.root, tag
 	return item
 }
 

@@ -23,11 +23,14 @@ import (
 type Group struct {
 	*groupState
 	// run fences the calls of a handle from Term.Group, and is nil in any other handle.
-	run *job.Run
+	run     *job.Run
+	options CallOptions
 }
 
 // groupState is what all handles of one replica share.
 type groupState struct {
+	// root is the handle from Host.StartGroup. Calls in progress refer to it, so that other handles can stay on the stack.
+	root       *Group
 	host       *Host
 	handle     *task.Group
 	replica    *host.Replica
@@ -73,7 +76,7 @@ func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
 }
 
 func (g *Group) createReplica(config *host.ReplicaConfig) {
-	g.refusal.group = g
+	g.root, g.refusal.group = g, g
 	g.refusal.request.Abort(ErrOverloaded)
 	g.replica = g.host.core.NewReplica(config, (*groupOwner)(g))
 	g.handle = g.replica.Handle

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -14,7 +15,8 @@ import (
 // It works on any replica, and waits through elections and transfers. It returns within two election timeouts, or
 // when ctx is done. The result's Outcome then says what is certain, and the error gives the cause.
 func (g *Group) Propose(ctx context.Context, data []byte) (Result, error) {
-	if ctx.Err() == nil && g.refuseEarly(data) {
+	// A fenced call has other limits, and a cancelled one another error.
+	if g.host.quota.IsLimiting() && ctx.Err() == nil && job.GetLeadership(ctx) == nil && g.refuseEarly(data) {
 		return g.refusal.Wait()
 	}
 	return g.call(ctx, g.newProposal(wire.EntryCommand, data))
@@ -26,14 +28,15 @@ func (g *Group) ProposeAsync(data []byte) *Future {
 	if g.refuseEarly(data) {
 		return &g.refusal
 	}
-	future := &Future{group: g}
+	future := &Future{group: g.root}
 	g.prepareProposal(&future.request, wire.EntryCommand, data)
 	return g.submit(future)
 }
 
-// refuseEarly reports whether congestion refuses an asynchronous proposal of data, whose result is then g.refusal.
+// refuseEarly reports whether congestion refuses an unfenced proposal of data, whose result is then g.refusal.
 func (g *Group) refuseEarly(data []byte) bool {
-	return g.run == nil && len(data) <= g.host.config.MaxEntryBytes && g.handle.Quota.RefuseEarly(request.PriorityNormal, 0, data)
+	return g.run == nil && len(data) <= g.host.config.MaxEntryBytes &&
+		g.handle.Quota.RefuseEarly(request.Priority(g.options.Priority), request.CallerID(g.options.Caller), data)
 }
 
 // ReadBarrier returns once this replica has applied every entry that was committed before the call, so that reading
@@ -45,7 +48,9 @@ func (g *Group) ReadBarrier(ctx context.Context) error {
 
 // ReadBarrierAsync is [Group.ReadBarrier] without the wait. The result's Index is the index that has been applied.
 func (g *Group) ReadBarrierAsync() *Future {
-	return g.submit(&Future{group: g, request: request.Request{Kind: request.KindRead, StartedAt: g.host.engine.GetTime()}})
+	future := &Future{group: g.root}
+	g.initializeRequest(&future.request, request.KindRead)
+	return g.submit(future)
 }
 
 // WaitApplied returns once this replica has applied the entry at index. Only ctx bounds it.
@@ -57,9 +62,7 @@ func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
 
 // newRequest returns a request whose reference the caller passes on to call, callUnclassified or waitForResult.
 func (g *Group) newRequest(kind request.Kind) *request.Request {
-	call := request.Acquire()
-	call.Kind, call.StartedAt = kind, g.host.engine.GetTime()
-	return call
+	return g.initializeRequest(request.Acquire(), kind)
 }
 
 // newProposal is prepareProposal for a pooled request, whose reference the caller passes on as after newRequest.
@@ -69,7 +72,7 @@ func (g *Group) newProposal(kind wire.EntryKind, data []byte) *request.Request {
 
 // prepareProposal fills and returns the empty call, which fails at once if data is too large. Data is copied on submission.
 func (g *Group) prepareProposal(call *request.Request, kind wire.EntryKind, data []byte) *request.Request {
-	call.Kind, call.StartedAt = request.KindPropose, g.host.engine.GetTime()
+	g.initializeRequest(call, request.KindPropose)
 	call.EntryKind, call.Data = kind, data
 	if limit := g.host.config.MaxEntryBytes; len(data) > limit && kind == wire.EntryCommand {
 		call.Abort(fmt.Errorf("%w: %d bytes exceed Config.MaxEntryBytes (%d)", ErrTooLarge, len(data), limit))

@@ -83,7 +83,7 @@ func (g *Group) ProposeOnce(ctx context.Context, client ClientID, sequence uint6
 
 // ProposeOnceAsync is [Group.ProposeOnce] without the wait.
 func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) *Future {
-	future := &Future{group: g}
+	future := &Future{group: g.root}
 	g.prepareSessionProposal(&future.request, newSessionCommand(client, sequence, data))
 	return g.submit(future)
 }

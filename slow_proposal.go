@@ -69,7 +69,7 @@ func (g *Group) submitWithReport(call *request.Request) {
 		call.Abort(err)
 		return
 	}
-	call.Quota = (*reportingQuota)(g)
+	call.Quota = (*reportingQuota)(g.root)
 	g.replica.Post(call)
 }
 

@@ -173,7 +173,7 @@ func (h *Host) Stats() Stats {
 		CommitLatency: readHistogram(&s.CommitLatency), SyncLatency: readHistogram(&s.SyncLatency),
 		ApplyLatency: readHistogram(h.core.GetApplyLatency()),
 		LoopBusyTime: time.Duration(s.BusyNanoseconds.Load()), Draining: s.IsDraining.Load(),
-		Congested:      h.quota.LimitedGroupCount.Load() > 0,
+		Congested:      h.quota.IsLimiting(),
 		IdentityResets: s.IdentityResets.Load(), Suspicions: s.Suspicions.Load(),
 		StuckJobs: int(h.jobCounters.Stuck.Load()), JobFailures: h.jobCounters.Failures.Load(),
 		ConnectedPeers: network.ConnectedPeers, FramesDropped: network.FramesDropped,
