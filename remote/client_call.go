@@ -259,6 +259,6 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 		c.leaveSession(call, reply.Outcome)
 	}
 	if call.isActive {
-		c.releaseSlot(&call.route.window)
+		c.releaseSlot(call.getSlots())
 	}
 }

@@ -29,7 +29,7 @@ func (c *Client) creditReply(route *route, reply *Reply) {
 
 // addRetryCredit is also called for each new request.
 func (r *route) addRetryCredit() {
-	r.retryBudget.credit = min(r.retryBudget.credit+1, maxRetryBurst+r.window.activeCount)
+	r.retryBudget.credit = min(r.retryBudget.credit+1, maxRetryBurst+r.window.countActive())
 }
 
 // reserveRetry reports whether a call of route may have another attempt now.
@@ -40,7 +40,7 @@ func (c *Client) reserveRetry(route *route, now time.Time) bool {
 	} else if now.Before(budget.nextTrialAt) {
 		return false
 	} else {
-		delay := scaleBackoff(c.config.ElectionTimeout, route.window.activeCount)
+		delay := scaleBackoff(c.config.ElectionTimeout, route.window.countActive())
 		budget.nextTrialAt = now.Add(max(delay, c.getMonitorInterval()))
 	}
 	return true

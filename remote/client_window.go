@@ -17,11 +17,16 @@ const trialDuplicatesPerCheck = 4
 var errWindowTimeout = fmt.Errorf("%w: the request waited for RetryTimeout behind others of its group",
 	termraft.ErrOverloaded)
 
-// window limits the load that the client puts on one group.
-type window struct {
+// slots holds up to ClientConfig.MaxInFlightPerGroup active calls, and the calls that wait for them.
+type slots struct {
 	// activeCount counts the calls that have left queued and are not done. A call keeps its slot between its attempts.
 	activeCount int
 	queued      []*call
+}
+
+// window limits the load that the client puts on one group.
+type window struct {
+	ordinary, urgent slots
 
 	// duplicateSucceededAt is the last time at which a call succeeded while an earlier attempt of it had no reply.
 	duplicateSucceededAt time.Time
@@ -30,9 +35,18 @@ type window struct {
 	trialsStartedAt time.Time
 }
 
+func (w *window) countActive() int { return w.ordinary.activeCount + w.urgent.activeCount }
+
+func (call *call) getSlots() *slots {
+	if call.request.IsUrgent {
+		return &call.route.window.urgent
+	}
+	return &call.route.window.ordinary
+}
+
 // enqueueCall starts call, or queues it if its group's window is full.
 func (c *Client) enqueueCall(call *call, now time.Time) {
-	if w := &call.route.window; w.activeCount < c.config.MaxInFlightPerGroup {
+	if w := call.getSlots(); w.activeCount < c.config.MaxInFlightPerGroup {
 		c.activateCall(call, now)
 	} else {
 		w.queued = append(w.queued, call)
@@ -41,7 +55,7 @@ func (c *Client) enqueueCall(call *call, now time.Time) {
 
 func (c *Client) activateCall(call *call, now time.Time) {
 	call.isActive = true
-	call.route.window.activeCount++
+	call.getSlots().activeCount++
 	call.route.addRetryCredit()
 	if call.opcode == opcodeProposeOnce {
 		c.sequenceCall(call, now)
@@ -52,7 +66,7 @@ func (c *Client) activateCall(call *call, now time.Time) {
 }
 
 // releaseSlot gives the slot of a call that is done to the oldest queued call that may still start.
-func (c *Client) releaseSlot(w *window) {
+func (c *Client) releaseSlot(w *slots) {
 	w.activeCount--
 	for len(w.queued) > 0 && w.activeCount < c.config.MaxInFlightPerGroup {
 		next, now := w.queued[0], time.Now()

@@ -77,7 +77,7 @@ func TestQueuedRequestEndsAsNotLeader(t *testing.T) {
 			<-first
 			client.mutex.Lock()
 			defer client.mutex.Unlock()
-			if w := client.routes[testGroup].window; w.activeCount != 0 || w.queued != nil {
+			if w := client.routes[testGroup].window.ordinary; w.activeCount != 0 || w.queued != nil {
 				t.Errorf("the window is %+v after every request has ended, expected it to be empty", w)
 			}
 		})

@@ -28,8 +28,9 @@ import (
 const (
 	testGroup = termraft.GroupID(1)
 	// clientAddress is the address of all clients on a testCluster's network.
-	clientAddress     = "client"
-	slowQueryDuration = 100 * time.Millisecond
+	clientAddress       = "client"
+	slowCommandDuration = time.Millisecond
+	slowQueryDuration   = 100 * time.Millisecond
 )
 
 var testHostIDs = []termraft.HostID{1, 2, 3}
@@ -43,6 +44,9 @@ type commandList struct {
 }
 
 func (l *commandList) Apply(entry termraft.Entry) any {
+	if string(entry.Data) == "slow" {
+		time.Sleep(slowCommandDuration)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.commands = append(l.commands, string(entry.Data))

@@ -38,6 +38,9 @@ type Request struct {
 	// AllowSecondCopy lets the client duplicate an OperationProposeIdempotent that is merely slow, as it does with the
 	// other operations. Set it if a duplicate is harmless after later commands too.
 	AllowSecondCopy bool
+	// IsUrgent keeps the request from waiting in the client behind those that are not: each kind has its own
+	// MaxInFlightPerGroup. Its priority on the host is the choice of [ServerOptions].SelectPriority alone.
+	IsUrgent bool
 	// Data is the command or the query. It must not be modified until the request is done.
 	Data []byte
 	// Tag is for the caller's use.

@@ -61,6 +61,9 @@ type ServerOptions struct {
 	// [OperationRegisterSession]. It must not retain request.Data. Its error reaches the client as access.ErrForbidden,
 	// and is not retried.
 	AuthorizeRequest func(caller *Caller, request Request) error
+	// SelectPriority, if set, sees each command and query that AuthorizeRequest has accepted, and must not retain
+	// request.Data. The default is termraft.PriorityNormal. Within a priority, the connections share each group equally.
+	SelectPriority func(caller *Caller, request Request) termraft.Priority
 	// EncodeResult converts the value of Apply. The default accepts nil, a [Value], a []byte, a string and an error,
 	// none of which may be modified afterwards. An error reaches the client as [ErrApplication].
 	EncodeResult func(termraft.Result) (Value, error)

@@ -57,12 +57,8 @@ func (c *serverConnection) checkDecommission() error {
 func (s *Server) checkRequest(caller *Caller, request *wireRequest) error {
 	checked := Request{Group: request.group, Data: request.data}
 	switch {
-	case request.opcode == opcodeProposeIdempotent:
-		checked.Operation = OperationProposeIdempotent
-	case request.opcode == opcodeProposeOnce:
-		checked.Operation = OperationPropose
-	case request.opcode.isRead():
-		checked.Operation = OperationRead
+	case request.opcode == opcodeProposeIdempotent, request.opcode == opcodeProposeOnce, request.opcode.isRead():
+		checked.Operation = request.opcode.getOperation()
 	case request.opcode == opcodeRegisterSession:
 		return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationRegisterSession})
 	case request.opcode.isLookup(),

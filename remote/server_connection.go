@@ -34,7 +34,8 @@ type serverConnection struct {
 	socket        syscall.RawConn
 	poller        *listen.Poller
 	caller        Caller
-	mayBeHost     bool // of caller
+	mayBeHost     bool   // of caller
+	callerID      uint32 // see newCallerID
 	inFlightCount atomic.Int64
 	// queryBytes is the size of the queries in flight.
 	queryBytes atomic.Int64

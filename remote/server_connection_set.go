@@ -65,6 +65,7 @@ func (s *Server) startPoller(ctx context.Context) *listen.Poller {
 func (s *connectionSet) startConnection(conn net.Conn) {
 	c := &serverConnection{
 		set: s, server: s.server, conn: conn, stream: rawio.Wrap(conn), writeSlot: make(chan struct{}, 1),
+		callerID: newCallerID(),
 	}
 	if c.socket = listen.GetSocket(conn); c.socket != nil {
 		c.poller = s.getPoller()

@@ -184,18 +184,23 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	if request.opcode.isRead() && replica.Querier == nil {
 		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, request.group)
 	}
+	priority, err := c.server.selectPriority(&c.caller, request)
+	if err != nil {
+		return err
+	}
+	group := replica.Group.WithOptions(termraft.CallOptions{Priority: priority, Caller: c.callerID})
 	c.inFlightCount.Add(1)
 	call := serverCall{connection: c, id: request.id, opcode: request.opcode, querier: replica.Querier}
 	switch request.opcode {
 	case opcodeProposeIdempotent:
-		c.set.completions.Propose(replica.Group, request.data, call)
+		c.set.completions.Propose(group, request.data, call)
 	case opcodeProposeOnce:
-		c.set.completions.Add(replica.Group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
+		c.set.completions.Add(group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
 	default:
 		call.group, call.epoch = replica.Group, replica.Group.GetStateEpoch()
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
-		c.set.completions.Add(replica.Group.ReadBarrierAsync(), call)
+		c.set.completions.Add(group.ReadBarrierAsync(), call)
 	}
 	return nil
 }

@@ -148,7 +148,8 @@ func (c *httpCall) finishTask() error {
 }
 
 func (c *httpCall) proposeCommand(command []byte) error {
-	result, err := c.shard.Group.Propose(c.request.Context(), command)
+	group := c.shard.Group.WithOptions(termraft.CallOptions{Priority: getCommandPriority(command)})
+	result, err := group.Propose(c.request.Context(), command)
 	c.outcome = outcomeNames[result.Outcome]
 	if err != nil {
 		return err

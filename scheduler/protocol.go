@@ -62,7 +62,7 @@ func encodeRequest(request *Request) (remote.Request, error) {
 	// A late copy of a renewal only postpones an expiry. The other commands need a session: any retry can leave a copy that
 	// would revive an expired worker, submit a finished task again, or take effect after the caller has seen a refusal.
 	if len(request.Command) > 0 && CommandKind(request.Command[0]) == RenewLease {
-		encoded.Operation, encoded.AllowSecondCopy = remote.OperationProposeIdempotent, true
+		encoded.Operation, encoded.AllowSecondCopy, encoded.IsUrgent = remote.OperationProposeIdempotent, true, true
 	} else if validateClientCommand(request.Command) != nil {
 		encoded.Operation = remote.OperationProposeIdempotent // the server refuses it, which must not wait for a session
 	}

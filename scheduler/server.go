@@ -24,7 +24,7 @@ type Server = remote.Server
 func (s *Service) NewServer(options ServerOptions) *Server {
 	return remote.NewServer(s.host, remote.ServerOptions{
 		Authorize: options.Authorize, FindReplica: s.findReplica, Validate: s.validateRequest,
-		AuthorizeRequest: authorizeRequest, Logger: s.options.Logger,
+		AuthorizeRequest: authorizeRequest, SelectPriority: selectPriority, Logger: s.options.Logger,
 	})
 }
 

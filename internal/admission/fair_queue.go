@@ -5,28 +5,31 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
-// priorityWeights are the shares of the priorities that have waiting calls. The lowest gets at least 1 byte in 37.
-var priorityWeights = [request.PriorityCount]int{
-	request.PriorityFenced: 16, request.PriorityHigh: 16, request.PriorityNormal: 4, request.PriorityLow: 1,
+// byteCosts holds the virtual time that a byte of each priority takes. The priorities' shares are in the inverse ratio,
+// so the lowest gets at least 1 byte in 37.
+var byteCosts = [request.PriorityCount]int{
+	request.PriorityFenced: 1, request.PriorityHigh: 1, request.PriorityNormal: 4, request.PriorityLow: 16,
 }
 
-// FairQueue orders waiting calls by deficit round robin: first among the priorities, by priorityWeights, and then
-// equally among the flows of a priority, which K identifies. Each flow keeps its order. It is ready for use once
-// QuantumBytes is set.
+// FairQueue orders waiting calls. The priority that is furthest behind its share goes next, so one that has had no
+// calls waits for no turn. The flows of a priority, which K identifies, share it equally by deficit round robin. Each
+// flow keeps its order. The queue is ready for use once QuantumBytes is set.
 type FairQueue[K comparable, T any] struct {
 	// QuantumBytes is what a flow may dispatch in one turn.
 	QuantumBytes int
 
-	levels        [request.PriorityCount]priorityLevel[K, T]
-	current       request.Priority
+	levels [request.PriorityCount]priorityLevel[K, T]
+	// virtualTime is the startTime that the last item had.
+	virtualTime   int
 	length, bytes int
 }
 
 type priorityLevel[K comparable, T any] struct {
 	flows map[K]*flow[K, T]
 	// turns holds the flows, none of which is empty, in the order of their turns.
-	turns       fifo.Queue[*flow[K, T]]
-	creditBytes int
+	turns fifo.Queue[*flow[K, T]]
+	// startTime is the virtual time at which the level's next item is due.
+	startTime int
 }
 
 type flow[K comparable, T any] struct {
@@ -77,14 +80,19 @@ func (q *FairQueue[K, T]) Push(priority request.Priority, key K, item T, size in
 // for which keep returns false. After an item that is kept, it passes no other of that priority.
 func (q *FairQueue[K, T]) FilterWhile(shouldContinue func() bool, keep func(T) bool) {
 	var isHeld [request.PriorityCount]bool
-	for shouldContinue() && q.selectLevel(&isHeld) {
-		level := &q.levels[q.current]
+	for shouldContinue() {
+		priority, exists := q.selectPriority(&isHeld)
+		if !exists {
+			return
+		}
+		level := &q.levels[priority]
 		f := level.selectFlow(q.QuantumBytes)
 		next := f.items.GetItems()[0]
-		if isHeld[q.current] = keep(next.item); isHeld[q.current] {
+		if isHeld[priority] = keep(next.item); isHeld[priority] {
 			continue
 		}
-		level.creditBytes -= next.size
+		q.virtualTime = max(q.virtualTime, level.startTime)
+		level.startTime = q.virtualTime + next.size*byteCosts[priority]
 		f.creditBytes -= next.size
 		if q.dropFirst(f); f.items.GetLength() == 0 {
 			delete(level.flows, f.key)
@@ -93,21 +101,17 @@ func (q *FairQueue[K, T]) FilterWhile(shouldContinue func() bool, keep func(T) b
 	}
 }
 
-// selectLevel advances q.current to a level that has items and credit, and reports false if all are empty or held.
-func (q *FairQueue[K, T]) selectLevel(isHeld *[request.PriorityCount]bool) bool {
-	for skippedCount := request.Priority(0); skippedCount < request.PriorityCount; {
-		switch level := &q.levels[q.current]; {
-		case level.turns.GetLength() == 0 || isHeld[q.current]:
-			skippedCount++
-		case level.creditBytes > 0:
-			return true
-		default:
-			level.creditBytes += priorityWeights[q.current] * q.QuantumBytes
-			skippedCount = 0
+// selectPriority returns the priority with the least startTime among those that have items and are not held.
+func (q *FairQueue[K, T]) selectPriority(isHeld *[request.PriorityCount]bool) (selected request.Priority, exists bool) {
+	for _, priority := range [...]request.Priority{
+		request.PriorityFenced, request.PriorityHigh, request.PriorityNormal, request.PriorityLow,
+	} {
+		level := &q.levels[priority]
+		if level.turns.GetLength() > 0 && !isHeld[priority] && (!exists || level.startTime < q.levels[selected].startTime) {
+			selected, exists = priority, true
 		}
-		q.current = (q.current + 1) % request.PriorityCount
 	}
-	return false
+	return selected, exists
 }
 
 // selectFlow rotates l.turns until its first flow has credit, and returns that flow.

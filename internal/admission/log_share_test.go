@@ -26,14 +26,14 @@ func TestWindowThatFillsTheLogAimsForAShortCommit(t *testing.T) {
 		if test.isApplySlow {
 			completion.CommitLatency, completion.ApplyLatency = time.Millisecond, latency
 		}
-		for round := range time.Duration(10) {
+		for round := range 10 {
 			for range proposalCount {
 				completion.Usage = w.Take(request.GetSize(nil) + dataBytes)
 			}
 			w.Release(w.GetUsedBytes())
 			w.Host.LogBytes += test.logBytes
 			completion.Index += uint64(test.entryCount)
-			w.Complete(time.Hour+round*latency, time.Second, completion)
+			w.Complete(time.Hour+time.Duration(round)*latency, time.Second, completion)
 		}
 		if usedBytes := int(completion.Usage.WindowBytes); w.getLimit() < usedBytes != test.isShrinkExpected {
 			t.Errorf("%s: the limit is %d after %d bytes took %v, expected less: %t",
