@@ -36,7 +36,8 @@ func (k *keySpace) makeRange(start, end []byte) (lower, upper []byte) {
 type Reader struct {
 	keys *keySpace
 	// getSource lets a Batch build its index only once it is read.
-	getSource func() (pebble.Reader, error)
+	getSource  func() (pebble.Reader, error)
+	checkError func(error) error
 }
 
 // Get returns a copy of key's value, which is never nil, or [ErrNotFound].
@@ -45,7 +46,8 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readValue(source, slices.Concat(r.keys.prefix, key))
+	value, err := readValue(source, slices.Concat(r.keys.prefix, key))
+	return value, r.checkError(err)
 }
 
 func readValue(source pebble.Reader, key []byte) ([]byte, error) {
@@ -78,7 +80,7 @@ func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) bool) (er
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	defer func() { err = errors.Join(r.checkError(err), r.checkError(iterator.Close())) }()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil || !visit(iterator.Key()[len(r.keys.prefix):], normalizeValue(value)) {

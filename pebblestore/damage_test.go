@@ -20,6 +20,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
+// configuredFS carries further options to openWithFailures.
+type configuredFS struct {
+	pebblevfs.FS
+	configure func(*pebble.Options)
+}
+
 // openWithFailures returns a database without compactions, whose failure goes to the channel instead of ending the process.
 func openWithFailures(fs pebblevfs.FS, directory string) (*pebblestore.Database, <-chan error, error) {
 	failures := make(chan error, 1)
@@ -28,6 +34,9 @@ func openWithFailures(fs pebblevfs.FS, directory string) (*pebblestore.Database,
 		Configure: func(options *pebble.Options) {
 			options.FS, options.MemTableSize, options.DisableAutomaticCompactions = fs, 1<<20, true
 			options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+			if configured, isConfigured := fs.(configuredFS); isConfigured {
+				configured.configure(options)
+			}
 		},
 	})
 	return database, failures, err
@@ -119,7 +128,7 @@ func cloneAllData(fs *pebblevfs.MemFS) *pebblevfs.MemFS {
 	return fs.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
 }
 
-// writeSessions gives group 1 batches in two tables and two log files, and group 2 three batches in the first table.
+// writeSessions gives group 1 batches in three tables, a blob file and two log files, and group 2 three batches in the first table.
 func writeSessions(t *testing.T) *pebblevfs.MemFS {
 	fs := pebblevfs.NewCrashableMem()
 	runSession(t, fs, func(database *pebblestore.Database) {
@@ -128,6 +137,7 @@ func writeSessions(t *testing.T) *pebblevfs.MemFS {
 		require.NoError(t, database.NewStore(1).StoreLabel("label"))
 	})
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 2<<10) }) // for a blob file
 	// That is more than Pebble's first memtable holds, and too little for a flush.
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 40, 8<<10) })
 	return fs
@@ -143,7 +153,7 @@ func TestDamagedFileLeavesAPrefixOfEachGroup(t *testing.T) {
 			writeFile(t, fs, path, content[:max(len(content)-10, 0)])
 		},
 	}
-	for _, part := range []string{"MANIFEST-", "marker.format", ".log", ".sst"} {
+	for _, part := range []string{"MANIFEST-", "marker.format", ".log", ".sst", ".blob"} {
 		for _, path := range listPaths(t, original, "database", part) {
 			for _, name := range slices.Sorted(maps.Keys(damages)) {
 				t.Run(path+" "+name, func(t *testing.T) {

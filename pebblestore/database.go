@@ -6,7 +6,6 @@
 package pebblestore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,20 +18,14 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-const (
-	// DefaultCacheBytes is the default of [Options].CacheBytes.
-	DefaultCacheBytes = 128 << 20
-
-	memtableBytes = 32 << 20
-)
-
 // Options configures [Open]. Only Apply is required.
 type Options struct {
 	// Apply makes the changes of one command, and returns the Value of its proposal. It must be deterministic. An error
 	// halts the replica, so return a command's refusal as its value. entry.Data is valid only during the call, and must
 	// not be modified. Different groups call it concurrently.
 	Apply func(batch *Batch, entry termraft.Entry) (value any, err error)
-	// CacheBytes is the size of the block cache, beyond what the memtables take of it.
+	// CacheBytes is the size of the block cache, beyond what the memtables take of it. The default is an eighth of the memory
+	// that the machine, the cgroup and GOMEMLIMIT allow, and at least [DefaultCacheBytes].
 	CacheBytes int64
 	// Configure, if set, may change Pebble's options, such as the filesystem or the merge operator.
 	Configure func(*pebble.Options)
@@ -67,19 +60,10 @@ func Open(directory string, options Options) (*Database, error) {
 	}
 	d := &Database{options: options}
 	d.reclaimer.database = d
-	settings := &pebble.Options{Logger: failureLogger{d}, MemTableSize: memtableBytes, Cleaner: nonRecyclingCleaner{}}
-	if options.Configure != nil {
-		options.Configure(settings)
-	}
-	settings.EnsureDefaults()
-	settings.EventListener = d.watchEvents(*settings.EventListener)
+	settings := d.newSettings()
 	unflushedBytes := int64(settings.MemTableStopWritesThreshold) * int64(settings.MemTableSize)
 	// One more file is for the manifest and the start of a new log.
 	d.reserve = reserve{targetFileCount: int(unflushedBytes/reserveFileBytes) + 1, semaphore: make(chan struct{}, 1)}
-	if settings.Cache == nil {
-		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
-		settings.CacheSize = unflushedBytes + int64(settings.MemTableSize) + cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	}
 	if err := d.openPebble(directory, settings); err != nil {
 		d.tableFiles.stopTracking()
 		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, err)
@@ -99,8 +83,8 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		return err
 	}
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
-	settings.FS = failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}
-	d.directory = directory{fs: settings.FS, path: path}
+	d.directory = directory{fs: failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}, path: path}
+	settings.FS = blobCheckingFS{d.directory.fs}
 	d.tableFiles.directory = d.directory
 	found, err := d.directory.verifyOrQuarantine(settings)
 	if err != nil {

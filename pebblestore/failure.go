@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -33,7 +32,7 @@ type failureFS struct {
 // Open implements pebblevfs.FS.
 func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if err != nil || !strings.HasSuffix(name, ".sst") {
+	if err != nil || !isTableFile(name) {
 		return file, err
 	}
 	return tableReader{File: file, path: name, options: fs.readerOptions}, nil
@@ -130,7 +129,7 @@ func (f watchedFile) SyncData() error { return f.checkResult(f.File.SyncData()) 
 
 // watchEvents returns listener with the handlers that fail the database.
 func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListener {
-	handleFlushEnd, handleCorruption := listener.FlushEnd, listener.DataCorruption
+	handleFlushEnd, handleCorruption, handleError := listener.FlushEnd, listener.DataCorruption, listener.BackgroundError
 	listener.FlushEnd = func(info pebble.FlushInfo) {
 		handleFlushEnd(info)
 		// Open waits for a flush, which Pebble would repeat without end. A flush without output has an error too.
@@ -139,11 +138,28 @@ func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListe
 		}
 	}
 	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
-		if err := d.directory.markDamaged(); err != nil {
-			slog.Error("marking the database as damaged failed", "error", err)
-		}
+		d.markDamaged()
 		handleCorruption(info) // the default one fails the database too
 		_ = d.recordFailure(info.Details)
 	}
+	listener.BackgroundError = func(err error) { handleError(d.checkReadError(err)) }
 	return &listener
+}
+
+func (d *Database) markDamaged() {
+	if err := d.directory.markDamaged(); err != nil {
+		slog.Error("marking the database as damaged failed", "error", err)
+	}
+}
+
+// checkReadError returns err. It fails the database after damage that Pebble does not report, which is that of blob files.
+func (d *Database) checkReadError(err error) error {
+	if err == nil || err == ErrNotFound { //nolint:errorlint // the frequent case must be fast
+		return err
+	}
+	if d.failure.Load() == nil && (errors.Is(err, errDamagedBlobFile) || pebble.IsCorruptionError(err)) {
+		d.markDamaged()
+		_ = d.recordFailure(err)
+	}
+	return err
 }

@@ -187,12 +187,15 @@ func (s *Store) copyState(source *pebble.DB) error {
 		return err
 	}
 	s.SetHistoryTag(last.getTag(index))
-	state := view{Snapshot: source.NewSnapshot(), store: s, appliedIndex: index}
+	state := view{Snapshot: source.NewSnapshot(), reader: s.newReader(source), appliedIndex: index}
+	state.reader.checkError = func(err error) error { return err }
 	reader, writer := io.Pipe()
 	readResult := make(chan error)
 	go func() {
-		_, err := state.WriteTo(writer)
-		readResult <- errors.Join(err, writer.CloseWithError(err))
+		var err error
+		defer func() { readResult <- errors.Join(err, writer.CloseWithError(err)) }()
+		defer recoverMissingBlobFile(&err)
+		_, err = state.WriteTo(writer)
 	}()
 	restoreErr := errors.Join(s.Restore(reader), reader.Close())
 	return errors.Join(<-readResult, restoreErr, state.Close())

@@ -81,7 +81,7 @@ func TestDeletionBesideAnOpenViewFreesItsSpace(t *testing.T) {
 					return nil
 				}))
 				time.Sleep(time.Minute)
-				if tableBytes := database.GetMetrics().Total().TablesSize; tableBytes > maxTableBytes {
+				if tableBytes := countTableBytes(database); tableBytes > maxTableBytes {
 					t.Errorf("the tables take %d bytes a minute after the end of the view, expected at most %d", tableBytes, maxTableBytes)
 				}
 			})

@@ -52,6 +52,12 @@ func (v *measuredVolume) GetDiskUsage(directory string) (pebblevfs.DiskUsage, er
 	return pebblevfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0)), TotalBytes: uint64(v.capacityBytes.Load())}, err
 }
 
+// countTableBytes includes the blob files.
+func countTableBytes(database *pebblestore.Database) int64 {
+	metrics := database.GetMetrics()
+	return metrics.Total().TablesSize + int64(metrics.BlobFiles.LiveSize)
+}
+
 func encodeSnapshotOfValues(t *testing.T, keyCount, valueBytes int) []byte {
 	source := openDatabase(t, pebblevfs.NewMem()).NewStore(1)
 	appendValues(t, source, keyCount, valueBytes)
@@ -81,9 +87,9 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	if _, err := countKeys(database.NewStore(1)); !errors.Is(err, pebblestore.ErrUnavailable) {
 		t.Errorf("a read after the failed Restore returned %v, expected ErrUnavailable", err)
 	}
-	for deadline := time.Now().Add(time.Minute); database.GetMetrics().Total().TablesSize > 2<<20; time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); countTableBytes(database) > 2<<20; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("the tables keep %d bytes of the partial state", database.GetMetrics().Total().TablesSize)
+			t.Fatalf("the tables keep %d bytes of the partial state", countTableBytes(database))
 		}
 	}
 

@@ -29,7 +29,7 @@ const discardTimeout = 10 * time.Second
 
 type view struct {
 	*pebble.Snapshot // the host closes it
-	store            *Store
+	reader           *Reader
 	appliedIndex     uint64
 }
 
@@ -39,7 +39,8 @@ func (s *Store) Snapshot() (io.WriterTo, error) {
 	if err != nil {
 		return nil, err
 	}
-	return view{Snapshot: s.database.pebble.NewSnapshot(), store: s, appliedIndex: index}, nil
+	snapshot := s.database.pebble.NewSnapshot()
+	return view{Snapshot: snapshot, reader: s.newReader(snapshot), appliedIndex: index}, nil
 }
 
 // WriteTo implements io.WriterTo.
@@ -53,7 +54,7 @@ func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		return err == nil
 	}
 	var header []byte
-	scanErr := v.store.newReader(v.Snapshot).Scan(nil, nil, func(key, value []byte) bool {
+	scanErr := v.reader.Scan(nil, nil, func(key, value []byte) bool {
 		header = binary.AppendUvarint(append(header[:0], recordKind), uint64(len(key)))
 		buffer = binary.AppendUvarint(buffer, uint64(len(header)+len(key)+len(value)))
 		buffer = append(append(append(buffer, header...), key...), value...)

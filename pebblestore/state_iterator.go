@@ -23,7 +23,7 @@ func (s *Store) IterateKeys(keys termraft.KeySet) (termraft.StateIterator, error
 	if err != nil {
 		return nil, err
 	}
-	return &stateIterator{iterator: iterator, prefixLength: len(s.keys.prefix)}, nil
+	return &stateIterator{iterator: iterator, database: s.database, prefixLength: len(s.keys.prefix)}, nil
 }
 
 // findEndKey returns the least key that follows all of keys, or nil if there is none.
@@ -42,6 +42,7 @@ func findEndKey(keys termraft.KeySet) []byte {
 
 type stateIterator struct {
 	iterator     *pebble.Iterator
+	database     *Database
 	isStarted    bool
 	prefixLength int
 }
@@ -58,7 +59,7 @@ func (i *stateIterator) ReadNext() (key string, data []byte, err error) {
 		return "", nil, cmp.Or(i.iterator.Error(), io.EOF)
 	}
 	data, err = i.iterator.ValueAndErr()
-	return string(i.iterator.Key()[i.prefixLength:]), data, err
+	return string(i.iterator.Key()[i.prefixLength:]), data, i.database.checkReadError(err)
 }
 
 // Close implements termraft.StateIterator.

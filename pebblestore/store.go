@@ -37,7 +37,7 @@ var (
 // NewStore returns the state machine of group. Only one store of a group may be running.
 func (d *Database) NewStore(group termraft.GroupID) *Store {
 	s := &Store{database: d, group: group, keys: newKeySpace(group)}
-	s.batch = Batch{Reader: Reader{keys: &s.keys, getSource: s.batch.ensureIndexed}, database: d.pebble}
+	s.batch = Batch{Reader: Reader{keys: &s.keys, getSource: s.batch.ensureIndexed, checkError: d.checkReadError}, database: d.pebble}
 	index, err := readAppliedIndex(d.pebble, &s.keys) // LoadAppliedIndex reports an error
 	s.isPartial = err != nil || index == partialIndex
 	return s
@@ -72,7 +72,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 }
 
 func (s *Store) newReader(source pebble.Reader) *Reader {
-	return &Reader{keys: &s.keys, getSource: func() (pebble.Reader, error) { return source, nil }}
+	return &Reader{keys: &s.keys, getSource: func() (pebble.Reader, error) { return source, nil }, checkError: s.database.checkReadError}
 }
 
 func (s *Store) setPartial(isPartial bool) {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -61,19 +60,15 @@ type failedCopy struct {
 // directoryListing describes a listing after which no table was missing.
 type directoryListing struct{ startedAt, modifiedAt time.Time }
 
-// isTableFile includes the files of Pebble's optional value separation.
+// isTableFile includes blob files.
 func isTableFile(path string) bool {
-	return strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")
+	return strings.HasSuffix(path, ".sst") || isBlobFile(path)
 }
 
 // startTracking must precede Pebble's first write, and be followed by stopTracking.
 func (t *tableFiles) startTracking() error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		return fmt.Errorf("read the descriptor limit: %w", err)
-	}
 	d := t.directory
-	t.spareDescriptorCount.Store(int64(limit.Cur / descriptorLimitDivisor))
+	t.spareDescriptorCount.Store(int64(readDescriptorLimit() / descriptorLimitDivisor))
 	names, err := d.fs.List(d.path)
 	for _, name := range names {
 		if isTableFile(name) {

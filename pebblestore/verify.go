@@ -16,7 +16,7 @@ import (
 
 // isDamage reports whether err says that stored data is lost or wrong.
 func isDamage(err error) bool {
-	causes := []error{errMissingBatch, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine}
+	causes := []error{errMissingBatch, errDamagedBlobFile, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine}
 	return err != nil && (pebble.IsCorruptionError(err) || vfs.IsDataLoss(err) ||
 		slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
 		strings.Contains(err.Error(), "object size mismatch")) // Pebble has no error value for a truncated table
@@ -40,18 +40,21 @@ type inventory struct {
 
 // verifyDatabase checks the chains of all groups. It must precede a writable open, which deletes the tables that a
 // damaged or missing manifest does not list.
-func verifyDatabase(directory string, settings *pebble.Options) (found inventory, err error) {
+func verifyDatabase(path string, settings *pebble.Options) (found inventory, err error) {
 	found.serials = map[termraft.GroupID]uint64{}
-	names, err := settings.FS.List(directory)
-	hasData := func(name string) bool { return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") }
+	names, err := settings.FS.List(path)
+	hasData := func(name string) bool { return isTableFile(name) || strings.HasSuffix(name, ".log") }
 	if err != nil || !slices.ContainsFunc(names, hasData) && !hasManifestMarker(names) {
 		return found, err
 	}
-	source, err := openReadOnly(directory, settings)
+	source, err := openReadOnly(path, settings)
 	if err != nil {
 		return found, err
 	}
 	defer func() { err = errors.Join(err, source.Close()) }()
+	if err := (directory{fs: settings.FS, path: path}).verifyBlobFiles(source); err != nil {
+		return found, err
+	}
 	for next := termraft.GroupID(0); ; next++ {
 		group, isFound, err := findGroup(source, next)
 		if !isFound {

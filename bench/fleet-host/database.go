@@ -47,7 +47,8 @@ func (d database) NewReplica(group termraft.GroupID, machine *workload.Recording
 // MeasureCaches implements node.Database.
 func (d database) MeasureCaches() report.CacheUsage {
 	metrics := d.GetMetrics()
-	usage := report.CacheUsage{Descriptors: metrics.Total().TablesCount + metrics.FileCache.TableCount}
+	usage := report.CacheUsage{Descriptors: metrics.Total().TablesCount + int64(metrics.BlobFiles.LiveCount) +
+		metrics.FileCache.TableCount + metrics.FileCache.BlobFileCount}
 	if !hasCgo {
 		usage.HeapBytes = metrics.BlockCache.Size + int64(metrics.MemTable.Size+metrics.MemTable.ZombieSize)
 	}

@@ -1,0 +1,78 @@
+package pebblestore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/pebblestore"
+)
+
+// writeBlobFiles gives each of groups 1 and 2 one value in a blob file of its own, and returns the path of the first.
+func writeBlobFiles(t *testing.T) (*pebblevfs.MemFS, string) {
+	fs := pebblevfs.NewCrashableMem()
+	for group := range termraft.GroupID(2) {
+		runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(group+1), 1, 2<<10) })
+	}
+	runSession(t, fs, func(*pebblestore.Database) {})
+	return fs, listPaths(t, fs, "database", ".blob")[0]
+}
+
+func checkOnlyFirstGroupIsEmpty(t *testing.T, fs pebblevfs.FS) {
+	runSession(t, fs, func(database *pebblestore.Database) {
+		if damaged, other := checkPrefix(t, database, 1), checkPrefix(t, database, 2); damaged != 0 || other != 1 {
+			t.Errorf("the groups have the applied indexes %d and %d, expected 0 and 1", damaged, other)
+		}
+	})
+}
+
+func TestMissingBlobFileEmptiesOnlyItsGroup(t *testing.T) {
+	fs, path := writeBlobFiles(t)
+	require.NoError(t, fs.Remove(path))
+	checkOnlyFirstGroupIsEmpty(t, fs)
+}
+
+func TestDamagedBlobFileEndsOnlyOneRun(t *testing.T) {
+	reads := map[string]func(*pebblestore.Store) error{
+		"get":  func(store *pebblestore.Store) error { _, err := store.Get([]byte("000000001")); return err },
+		"scan": func(store *pebblestore.Store) error { _, err := countKeys(store); return err },
+		"iterator": func(store *pebblestore.Store) error {
+			iterator, err := store.IterateKeys(termraft.KeySet{IsPrefix: true})
+			require.NoError(t, err)
+			defer func() { _ = iterator.Close() }()
+			_, _, err = iterator.ReadNext()
+			return err
+		},
+	}
+	for part, getOffset := range map[string]func(int) int{"block": func(int) int { return 100 }, "footer": func(size int) int { return size - 20 }} {
+		for name, read := range reads {
+			t.Run(part+" "+name, func(t *testing.T) {
+				fs, path := writeBlobFiles(t)
+				invertByte(t, fs, path, getOffset)
+				database, failures, err := openWithFailures(fs, "database")
+				require.NoError(t, err)
+				if err := read(database.NewStore(1)); err == nil || len(failures) != 1 {
+					t.Fatalf("the read returned %v after %d calls of OnFailure, expected an error after 1", err, len(failures))
+				}
+				checkOnlyFirstGroupIsEmpty(t, cloneAllData(fs))
+			})
+		}
+		t.Run(part+" compaction", func(t *testing.T) {
+			fs, path := writeBlobFiles(t)
+			runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 1, 2<<10) })
+			invertByte(t, fs, path, getOffset)
+			_, failures, err := openWithFailures(configuredFS{fs, func(options *pebble.Options) {
+				options.DisableAutomaticCompactions, options.L0CompactionThreshold = false, 1
+				options.Experimental.ValueSeparationPolicy = nil // so that the compaction reads the values
+			}}, "database")
+			if err == nil {
+				require.WaitUntil(t, time.Minute, "the failure", func() bool { return len(failures) == 1 })
+			}
+			checkOnlyFirstGroupIsEmpty(t, cloneAllData(fs))
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package pebblestore
+
+import (
+	"cmp"
+	"os"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+// journal/pebble-write-path.md has the gain of each of these settings.
+const (
+	// DefaultCacheBytes is the least default of [Options].CacheBytes.
+	DefaultCacheBytes = 128 << 20
+
+	// formatVersion must be one that the previous release's Pebble reads, because a database cannot return to an earlier one.
+	formatVersion = pebble.FormatValueSeparation
+
+	// cacheDivisor gives the caches a fraction of the memory.
+	cacheDivisor     = 8
+	minMemtableBytes = 32 << 20
+	// targetFileBytes includes the values in blob files.
+	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
+	filterBitsPerKey                                    = 10
+)
+
+// valueSeparation keeps large values in blob files, which a compaction does not rewrite.
+var valueSeparation = pebble.ValueSeparationPolicy{
+	Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.25,
+}
+
+// newSettings returns Pebble's options, which are complete but for the filesystem's wrappers.
+func (d *Database) newSettings() *pebble.Options {
+	memoryBytes := readMemoryLimit(os.DirFS("/"))
+	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
+	settings := &pebble.Options{
+		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
+		MemTableSize:               minMemtableBytes,
+		MaxOpenFiles:               int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
+		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+	}
+	for level := range settings.TargetFileSizes {
+		settings.TargetFileSizes[level] = targetFileBytes
+	}
+	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey) // the other levels inherit it
+	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return valueSeparation }
+	if d.options.Configure != nil {
+		d.options.Configure(settings)
+	}
+	settings.EnsureDefaults()
+	settings.EventListener = d.watchEvents(*settings.EventListener)
+	if settings.Cache == nil {
+		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
+		memtableBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
+		settings.CacheSize = memtableBytes + cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes))
+	}
+	return settings
+}
