@@ -53,13 +53,19 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 			return spec.Run(run.Context, g.newTerm(run))
 		}})
 	}
+	if user, isUser := config.StateMachine.(DiskUser); isUser {
+		user.SetDisk(h.disk)
+	}
+	extensions := findExtensions(config.StateMachine)
+	if extensions.Stager != nil {
+		extensions.Stager = restoreCountingStager{extensions.Stager, &g.restoreCount}
+	}
 	machine := &restoreCountingMachine{stateMachineAdapter{StateMachine: config.StateMachine}, &g.restoreCount}
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.GroupID(config.ID), InitialVoters: convertIDs[wire.HostID](config.InitialVoters), Jobs: jobs,
 		VoterCount: config.VoterCount, OnDeleted: config.OnDeleted,
-		StateMachine: machine, EventSource: findEventSource(config.StateMachine),
-		Extensions: findExtensions(config.StateMachine),
-		Machine:    host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
+		StateMachine: machine, EventSource: findEventSource(config.StateMachine), Extensions: extensions,
+		Machine: host.IdentifyMachine(reflect.ValueOf(config.StateMachine)),
 	})
 	if g.replica.Events != nil {
 		machine.emitter = &g.replica.Events.Emitter

@@ -21,6 +21,7 @@ type Host struct {
 	core   *host.Host
 	// These are the parts of core that the API reads directly.
 	engine      *engine.Engine
+	disk        *Disk
 	registry    *catalog.Registry
 	agent       *engine.AgentRunner
 	quota       *admission.HostQuota
@@ -52,6 +53,7 @@ func openHost(config *Config) (*Host, error) {
 	}
 	h.core = core
 	h.engine = core.Engine
+	h.disk = &Disk{storage: core.Engine.Storage}
 	h.registry = core.Registry
 	h.agent = core.Agent
 	h.quota = &core.Quota

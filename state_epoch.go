@@ -36,3 +36,15 @@ func (m *restoreCountingMachine) Restore(reader io.Reader) error {
 	m.restoreCount.Add(1)
 	return m.stateMachineAdapter.Restore(reader)
 }
+
+// restoreCountingStager advances the StateEpoch before each switch to a staged state.
+type restoreCountingStager struct {
+	StagedRestorer
+	restoreCount *atomic.Uint64
+}
+
+// CommitStaged implements StagedRestorer.
+func (s restoreCountingStager) CommitStaged(id uint64) error {
+	s.restoreCount.Add(1)
+	return s.StagedRestorer.CommitStaged(id)
+}

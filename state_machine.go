@@ -3,6 +3,7 @@ package termraft
 import (
 	"context"
 	"fmt"
+	"io"
 	"unsafe"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
@@ -67,6 +68,33 @@ type HistoryTagger interface {
 	LoadHistoryTag() (string, error)
 }
 
+// StagedRestorer is an optional interface of a [PersistentStateMachine] that can store a second state beside its own, and
+// switch to it atomically. Another replica's view is then streamed into the database, and neither host stores a copy.
+// Restore is still called for a backup, for a halted replica, and after a failure of StageSnapshot.
+//
+// StageSnapshot and DiscardStaged run on other goroutines, concurrently with all methods. The deletion of a group's data must
+// include its staged snapshots.
+type StagedRestorer interface {
+	// StageSnapshot durably stores what Restore would read from reader, under id, and changes nothing else. After an error,
+	// also one of reader, it must leave nothing behind. estimatedBytes is the size of the snapshot, or zero if that is unknown.
+	StageSnapshot(id uint64, estimatedBytes int64, reader io.Reader) error
+	// CommitStaged atomically does what Restore would do with the snapshot id, which then is no longer staged. SyncState
+	// follows. It stores id with the state, and succeeds without a change if id is the one that was committed last, also
+	// after a restart. For any other id that is unknown or damaged, its error must wrap [io/fs.ErrNotExist].
+	CommitStaged(id uint64) error
+	// ListStaged returns the ids of the staged snapshots. An error halts this replica.
+	ListStaged() ([]uint64, error)
+	// DiscardStaged removes a staged snapshot. It does nothing if id is not staged.
+	DiscardStaged(id uint64) error
+}
+
+// SnapshotSizer is an optional interface of the view that [StateMachine].Snapshot returns. It lets the receiver of a
+// stream check its disk space before the transfer.
+type SnapshotSizer interface {
+	// EstimateBytes returns about the number of bytes that WriteTo will write, or zero. No entry is applied during the call.
+	EstimateBytes() int64
+}
+
 // StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
 // ten election timeouts while the state changes, after a restart or a Restore, and for each new snapshot.
 // A replica that differs from a majority of the voters halts with [ErrDiverged].
@@ -126,6 +154,7 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 	}
 	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
 		extensions.Database, extensions.Labeler, extensions.Tagger = database, database, database
+		extensions.Stager, _ = machine.(StagedRestorer)
 	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions

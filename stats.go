@@ -126,6 +126,8 @@ type Stats struct {
 
 	LoopSteps, Syncs                  uint64
 	SnapshotsSaved, SnapshotsReceived uint64
+	// SnapshotsStreamed counts the received snapshots that no source has had to store.
+	SnapshotsStreamed uint64
 	// BackgroundBytes have been transferred within the I/O budget, and BackgroundWaitTime has been spent waiting for it.
 	// BackgroundWaiters operations wait now. BackgroundPieceBytes is what one may write between two syncs.
 	BackgroundBytes                         int64
@@ -133,6 +135,8 @@ type Stats struct {
 	BackgroundWaiters, BackgroundPieceBytes int
 	// UnsealedSyncs counts those of Syncs that wrote their batch only once. See [Config].SealEveryWrite.
 	UnsealedSyncs uint64
+	// DiskReservedBytes of the data directory's volume are reserved for transfers and databases, and not written yet.
+	DiskReservedBytes int64
 	// IdentityResets counts the times that the host found its data lost, damaged, rolled back or copied.
 	IdentityResets uint64
 	// StuckJobs counts the runs that ignore their cancellation now, and JobFailures all runs that have failed.
@@ -166,7 +170,8 @@ func (h *Host) Stats() Stats {
 		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		UnsealedSyncs:  s.UnsealedSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
-		BackgroundBytes: budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,
+		SnapshotsStreamed: s.SnapshotsStreamed.Load(),
+		BackgroundBytes:   budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,
 		BackgroundWaiters: budget.WaitingCount, BackgroundPieceBytes: budget.PieceBytes,
 		Committed: h.quota.Outcomes[request.Committed].Load(), NotLeader: h.quota.Outcomes[request.NotLeader].Load(),
 		Unknown: h.quota.Outcomes[request.Unknown].Load(), Refused: h.quota.Refusals.Load(),
@@ -186,6 +191,7 @@ func (h *Host) Stats() Stats {
 	if impairment := s.Impairment.Load(); impairment != nil {
 		stats.Impairment = Impairment(*impairment)
 	}
+	_, stats.DiskReservedBytes = h.engine.Storage.GetLedger().GetBalance()
 	stats.SessionValueBytes, stats.SessionValuesEvicted = h.core.SessionValues.GetUsage()
 	logStats := guard.GetLogStats(h.config.Logger)
 	stats.LogRecordsPending, stats.LogRecordsDropped = logStats.PendingCount, logStats.DroppedCount

@@ -83,10 +83,12 @@ func listHostValues(s *hostSample) []value {
 		newCounter("unsealed_syncs_total", s.UnsealedSyncs, "Batches of the log that were written only once."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
 		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
+		newCounter("snapshots_streamed_total", s.SnapshotsStreamed, "Received snapshots that came from a view of a database."),
 		newCounter("background_io_bytes_total", s.BackgroundBytes, "Bytes transferred within the budget for background I/O."),
 		newCounter("background_io_wait_seconds_total", s.BackgroundWaitTime.Seconds(), "Time that background I/O has waited."),
 		newGauge("background_io_waiters", s.BackgroundWaiters, "Background operations that wait for the budget."),
 		newGauge("background_io_piece_bytes", s.BackgroundPieceBytes, "Bytes that background work writes between two syncs."),
+		newGauge("disk_reserved_bytes", s.DiskReservedBytes, "Space that transfers and databases have reserved, and not written yet."),
 		newCounter("identity_resets_total", s.IdentityResets,
 			"Times that the host found its data lost, damaged, rolled back or copied."),
 

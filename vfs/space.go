@@ -13,6 +13,8 @@ const statBlockBytes = 512
 type Space struct {
 	// FreeBytes is what an unprivileged process can still allocate, out of CapacityBytes.
 	FreeBytes, CapacityBytes int64
+	// Volume differs between the volumes of one FS. One with a single volume leaves it zero.
+	Volume uint64
 }
 
 // SpaceMeasurer is an optional interface of an FS. Without it, a host reserves no disk space, and learns that the
@@ -41,6 +43,11 @@ func (osFS) MeasureSpace(path string) (Space, error) {
 	if space.CapacityBytes <= 0 || space.FreeBytes < 0 { // a volume without a limit reports zero, or overflows
 		return Space{}, errors.ErrUnsupported
 	}
+	var file unix.Stat_t
+	if err := unix.Stat(path, &file); err != nil {
+		return Space{}, newPathError("stat", path, err)
+	}
+	space.Volume = uint64(file.Dev) //nolint:unconvert // its type depends on the platform
 	return space, nil
 }
 

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -97,4 +99,34 @@ func (d *database) readState(input io.Reader, getPieceBytes func() int, writePie
 		}
 	}
 	return databaseState{appliedIndex: counters[0], entryCount: counters[1]}, err
+}
+
+// stagingDatabase adds StagedRestorer, and writes within the host's budget.
+type stagingDatabase struct {
+	*database
+	disk   *termraft.Disk
+	staged sync.Map // from the id to a databaseState
+}
+
+func (d *stagingDatabase) SetDisk(disk *termraft.Disk)   { d.disk = disk }
+func (d *stagingDatabase) ListStaged() ([]uint64, error) { return nil, nil } // it never restarts
+func (d *stagingDatabase) DiscardStaged(id uint64) error { d.staged.Delete(id); return nil }
+
+func (d *stagingDatabase) StageSnapshot(id uint64, _ int64, input io.Reader) error {
+	state, err := d.readState(input, d.disk.GetPieceBytes, func(byteCount int) error {
+		return d.disk.RunIO(byteCount, func() error { return d.writePiece(byteCount) })
+	})
+	if err == nil {
+		d.staged.Store(id, state)
+	}
+	return err
+}
+
+func (d *stagingDatabase) CommitStaged(id uint64) error {
+	state, isStaged := d.staged.LoadAndDelete(id)
+	if !isStaged {
+		return fs.ErrNotExist
+	}
+	d.setState(state.(databaseState))
+	return nil
 }

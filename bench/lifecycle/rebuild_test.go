@@ -57,6 +57,7 @@ func BenchmarkRebuild(b *testing.B) {
 
 var databaseKinds = map[string]func(*database) termraft.StateMachine{
 	"restore": func(d *database) termraft.StateMachine { return d },
+	"stage":   func(d *database) termraft.StateMachine { return &stagingDatabase{database: d} },
 }
 
 // The clock is virtual, so the latencies are those of the emulated volumes alone.
@@ -69,6 +70,9 @@ func TestRebuildLeavesTheVolumesToTheLog(t *testing.T) {
 				})
 				if t.Logf("%+v", result); result.failureCount > 0 || result.p99 > 3*result.calmP99 {
 					t.Error("expected no failure, and a p99 of at most 3 times calmP99")
+				}
+				if result.sourceWrites > 0.5 || name == "stage" && result.receiverWrites > 1.5 {
+					t.Error("expected no copy of the state on a source, and none beside a staged one")
 				}
 			})
 		})

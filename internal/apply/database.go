@@ -31,9 +31,13 @@ func (m *Machine) readDatabase() (index uint64, stored label, err error) {
 }
 
 func (m *Machine) loadDatabase(work *task.LoadDatabase) {
+	m.Storage.SetDatabase(m.Group.ID, true)
 	index, stored, err := m.readDatabase()
 	if err == nil && index != 0 { // an empty database fits every log
 		err = m.loadTag(work, index, stored)
+	}
+	if err == nil {
+		err = m.loadStaged(work)
 	}
 	if err != nil {
 		m.halt(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/pipe"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -32,6 +33,7 @@ type Extensions struct {
 	Hasher       Hasher
 	Labeler      Labeler
 	Tagger       Tagger
+	Stager       pipe.Stager
 }
 
 // Hasher is a state machine whose replicas can be compared.
@@ -133,6 +135,8 @@ func (m *Machine) runWork(work task.Completion) {
 		m.restore(work)
 	case *task.SaveSnapshot:
 		m.captureSnapshot(work)
+	case *task.OpenStream:
+		m.openStream(work)
 	case *task.LoadDatabase:
 		m.loadDatabase(work)
 	case *task.LabelDatabase:

@@ -96,6 +96,7 @@ func (p *Pool) WaitDrained(m *Mailbox) {
 	p.mutex.Unlock()
 	<-drained
 	m.Machine.openViews.Wait()
+	m.Machine.Group.WaitForCalls()
 }
 
 // ensureProgress makes sure that the queued jobs, if there are any, get a worker.

@@ -143,7 +143,12 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 	m.resumeIndex = 0
 	m.commandIndex = work.Snapshot.GetCommandIndex()
 	m.checkpoint = nil
-	err := guard.Call(func() error { return m.StateMachine.Restore(reader) })
+	var err error
+	if work.Snapshot.StagedID != 0 {
+		err = m.commitStaged(work)
+	} else {
+		err = guard.Call(func() error { return m.StateMachine.Restore(reader) })
+	}
 	if err == nil && m.Database != nil {
 		_, err = m.syncDatabase()
 	}

@@ -77,9 +77,11 @@ func Start(config Config) (*Engine, error) {
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
 	e.watchdog = deadline.NewWatchdog(config.Loop.ElectionTimeout, e.GetTime)
+	config.Loop.Ledger = config.Storage.GetLedger()
 	e.loop = loop.New(config.Loop, config.Stored, e.GetTime())
 	e.Stats, e.config.Stored = e.loop.GetStats(), nil
 	e.Storage.Throttle = e.waitForBandwidth
+	e.Storage.WaitForMeasurement = e.waitForSpaceReport
 	e.Storage.SetBudget(iobudget.New())
 	config.Transport.Deliver = e.inbox.postFrame
 	config.Transport.PeerDown = func(peer wire.HostID) { e.PostEvent(loop.PeerDown{Peer: peer}) }

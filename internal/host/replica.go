@@ -78,6 +78,7 @@ func (h *Host) NewReplica(config *ReplicaConfig, owner Owner) *Replica {
 	r.Handle.HasDatabase = config.Extensions.Database != nil
 	r.Handle.HasLabel = config.Extensions.Labeler != nil
 	r.Handle.HasHash = config.Extensions.Hasher != nil
+	r.Handle.Stager = config.Extensions.Stager
 	r.Handle.Quota.Host = &h.Quota
 	r.Handle.Driver = (*replicaDriver)(r)
 	if config.EventSource != nil {

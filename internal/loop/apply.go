@@ -172,6 +172,11 @@ func (l *Loop) handleRestored(work *task.Restore) {
 		r.finishRestore(work)
 		l.publishView(r, true)
 	case r.isCurrentSnapshot(&work.Snapshot):
+		l.recordRestoreFailure(r, work)
+		if errors.Is(work.Err, task.ErrStagedMissing) {
+			r.forgetStaged(work.Snapshot.StagedID)
+			r.recordDatabaseLoss()
+		}
 		l.handleApplyError(r, fmt.Errorf("restore snapshot at index %d: %w", index, work.Err), index)
 	}
 }
@@ -196,7 +201,7 @@ func (l *Loop) handleFailedAssertion(r *replica, cause error) {
 	l.receiver.Abandon(r.id)
 	if pending := r.stored.pending; pending != nil && !pending.discardsLog {
 		if !pending.wasWithdrawn { // otherwise the next start deletes the file, unless the log names it
-			l.removeSnapshotFile(r.id, pending.snapshot.File)
+			l.discardSnapshot(r, &pending.snapshot)
 		}
 		r.stored.pending = nil
 	}

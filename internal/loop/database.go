@@ -22,6 +22,8 @@ type database struct {
 	history    task.HistoryMatch
 	isLabeling bool
 	tag        databaseTag
+	// stagedIDs lists the staged snapshots that the database is known to have, and has not committed.
+	stagedIDs []uint64
 	// replacedLineage is that of Config.ReplacedLineages, or zero.
 	replacedLineage uint64
 	// replicatedIndex is the last index that every member is known to have stored.
@@ -46,6 +48,8 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	r.machine.database.index = work.AppliedIndex
 	r.machine.database.lineage = work.Lineage
 	r.machine.database.history = work.History
+	r.machine.database.stagedIDs = work.StagedIDs
+	l.logDiscardError(r.id, work.DiscardErr)
 	r.machine.database.replacedLineage = l.config.ReplacedLineages[r.id]
 	if work.AppliedIndex > work.LastIndex {
 		// This database must not fit once the log has grown. The right one still does, if the operator finds it.
@@ -76,7 +80,7 @@ func (r *replica) isDatabaseOfLog() bool {
 
 // recordDatabaseLoss stores whether the database cannot continue the log, since a recovery cannot open it.
 func (r *replica) recordDatabaseLoss() {
-	r.raft.SetDatabaseLost(r.raft.GetSnapshot().IsCheckpoint && !r.canResumeDatabase())
+	r.raft.SetDatabaseLost(r.raft.GetSnapshot().IsCheckpoint && !r.canResumeDatabase() && !r.hasStagedState())
 }
 
 // labelDatabase asks for the label of a database that fits the log. The limit is lifted only once that is durable.
@@ -108,6 +112,7 @@ func (l *Loop) handleDatabaseLabeled(work *task.LabelDatabase) {
 func (r *replica) invalidateState() {
 	r.adoptBypassed()
 	r.raft.StopBypass()
+	r.closeStreams()
 	r.applier.isRestoreRequired = true
 	r.snapshots.isSaveObsolete = true
 	r.machine.database.isLoaded = true

@@ -138,6 +138,7 @@ func (l *Loop) admitRun(r *replica, event StartGroup) bool {
 // deleteLog turns r, whose protocol state is stopped, into a tombstone. call ends once that is durable.
 func (l *Loop) deleteLog(r *replica, call *request.Request) {
 	l.receiver.Abandon(r.id)
+	r.closeStreams()
 	s := &r.stored
 	files := []uint64{r.raft.GetSnapshot().File}
 	for _, stored := range []*storedSnapshot{s.pending, s.writing} {

@@ -33,6 +33,7 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 		l.environment.ExpandUnwrittenRecords()
 	}
 	l.queuePostponedWrites()
+	l.releaseEndedFetches()
 }
 
 func (l *Loop) chargeWrittenBatch() {

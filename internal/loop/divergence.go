@@ -57,7 +57,7 @@ func (l *Loop) requestHashCheck(r *replica) {
 	if l.isCheckDeferred(r) {
 		r.snapshots.candidate.savedAt = now // its timeouts begin with its request
 	} else {
-		detector.AwaitCheck(l.getAwaitedCheckIndex(r))
+		detector.AwaitCheck(max(l.getAwaitedCheckIndex(r), r.getStreamCheckIndex()))
 	}
 	isLeader := r.raft.IsServingLeader()
 	canRequest := isLeader && len(r.raft.GetLinks()) > 0 || r.raft.CanForward() && !r.raft.IsReplaying()
@@ -117,6 +117,7 @@ func (l *Loop) compareStateHash(r *replica) {
 		})
 	}
 	l.resolveCandidate(r)
+	l.verifyStreams(r)
 	l.updateOffers(r)
 	l.publishConfirmation(r)
 }

@@ -123,10 +123,8 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		})
 	case wire.KindRetentionNotice, wire.KindStateHash:
 		l.handleStateMessage(r, from)
-	case wire.KindChunkRequest:
-		wire.Dispatch(body, wire.DecodeChunkRequest, func(m wire.ChunkRequest) { l.handleChunkRequest(r, from, m) })
-	case wire.KindChunk:
-		wire.Dispatch(body, wire.DecodeChunk, func(m wire.Chunk) { l.receiver.HandleChunk(r.id, from, m) })
+	case wire.KindChunkRequest, wire.KindChunk, wire.KindStreamRequest, wire.KindStreamDescription, wire.KindFetchNotice:
+		l.handleTransferMessage(r, from)
 	case wire.KindHeartbeat:
 		l.observeBypassed(r)
 		fallthrough

@@ -102,7 +102,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.expireReplayChunk(r)
 	l.maintainSnapshots(r)
 	l.maintainStateMachine(r)
-	l.receiver.Maintain(r.id)
+	l.maintainTransfer(r)
 	l.publishView(r, true)
 	r.raft.Shrink()
 	r.calls.Shrink()

@@ -26,6 +26,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/replay"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/transfer"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -34,6 +35,9 @@ import (
 
 // Config configures a Loop.
 type Config struct {
+	// Ledger is that of the volume which the SpaceReports describe, or nil.
+	Ledger *reserve.Ledger
+
 	Host wire.HostID
 	// HeldFences lists the hosts whose fences have no effect before a StoreRegistry without HoldsFences.
 	HeldFences []wire.HostID
@@ -174,7 +178,8 @@ type Loop struct {
 	saves        saveScheduler
 	condition    conditionMonitor
 	receiver     *transfer.Receiver
-	restores     pendingRestores
+	sender       *transfer.Sender
+	fetches      map[wire.GroupID]*fetchSpace
 	monitor      health.Monitor
 	priority     leadership.PriorityTracker
 	balancer     leadership.Balancer
@@ -214,7 +219,12 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 		MaxReadBytes: maxActiveReads * config.Limits.AppendBytes,
 	}
 	l.receiver = transfer.NewReceiver(&l.environment, config.Limits.ChunkBytes, l.startTask)
-	l.restores = pendingRestores{}
+	l.sender = transfer.NewSender(&l.environment, config.Limits.ChunkBytes, l.startTask)
+	l.receiver.AdmitWrite = l.admitWrite
+	l.fetches = map[wire.GroupID]*fetchSpace{}
+	if config.Ledger == nil {
+		l.config.Ledger = &reserve.Ledger{}
+	}
 	l.calls = proposal.Host{
 		Environment: &l.environment, Peers: l.peers, Monitor: &l.monitor,
 		CommitLatency:  &l.stats.CommitLatency,

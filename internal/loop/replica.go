@@ -113,6 +113,8 @@ func (l *Loop) stopReplica(r *replica, isRemoved bool) {
 	r.raft.Stop()
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)
+	r.closeStreams()
+	r.snapshots.attempts, r.snapshots.restoreSpace = streamAttempts{}, restoreSpace{}
 	l.setReplayChunkSize(r, 0)
 	l.discardCandidate(r)
 	r.snapshots.isSaving = false
@@ -131,7 +133,7 @@ func (l *Loop) stopReplica(r *replica, isRemoved bool) {
 }
 
 func (l *Loop) publishStop(r *replica, group *task.Group, isRemoved bool) {
-	group.IsStopped.Store(true)
+	group.MarkStopped()
 	l.replaceView(group, task.State{
 		Term: r.raft.GetTerm(), Membership: r.raft.GetMembership(), Err: request.ErrClosed, Stopped: true, Removed: isRemoved,
 	})

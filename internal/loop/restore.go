@@ -15,9 +15,10 @@ func (l *Loop) startRestore(r *replica) {
 	a := &r.applier
 	snapshot := r.raft.GetSnapshot()
 	a.isRestoreRequired = true
+	r.closeStreams()
 	r.group.HashConfirmation.Store(uint32(divergence.ConfirmationPending)) // before a read can see the new state
 	switch keepsState := r.canResumeDatabase(); {
-	case !keepsState && !snapshot.HasState():
+	case !keepsState && !snapshot.HasState() && !r.canCommitStaged():
 		a.isWaiting = false
 		r.raft.SetRepairIndex(max(snapshot.Position.Index, 1))
 		l.handleApplyError(r, r.newMissingStateError(), 0)
@@ -29,7 +30,11 @@ func (l *Loop) startRestore(r *replica) {
 		r.invalidateState()
 		r.raft.MarkStateDirty()
 		l.queueWrite(r)
+	case !keepsState && l.isRestoreWaitingForSpace(r):
+		a.isWaiting = false
+		a.retryAt = l.environment.Now + l.environment.ElectionTimeout
 	default:
+		l.beginRestoreSpace(r)
 		l.setReplayChunkSize(r, int(min(snapshot.Size, uint64(l.config.Limits.AppendBytes)))) // about the reader's buffer
 		l.dispatchItem(r, task.ApplyItem{
 			Work: &task.Restore{
@@ -63,6 +68,7 @@ func (r *replica) finishRestore(work *task.Restore) {
 		r.machine.database.index = work.Snapshot.GetCommandIndex()
 		r.machine.database.lineage = work.Snapshot.Membership.Lineage
 		r.machine.database.history = task.HistoryOwn
+		r.forgetStaged(work.Snapshot.StagedID)
 		r.raft.SetDatabaseLost(false)
 		r.raft.SetDatabaseLimit(wire.NoDatabaseLimit)
 	}

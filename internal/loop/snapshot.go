@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/transfer"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -36,6 +37,7 @@ type snapshots struct {
 	// retryAt delays the next save after a failed save or transfer, and fetchRetryAt the next transfer after a failed one.
 	retryAt, fetchRetryAt time.Duration
 	space                 snapshotSpace
+	restoreSpace          restoreSpace
 	// appendedBytes is raft.GetAppendedBytes at the index of the latest snapshot.
 	appendedBytes uint64
 
@@ -49,13 +51,18 @@ type snapshots struct {
 	// servedAt is the last time that a peer fetched a chunk.
 	servedAt        time.Duration
 	catchUpFailures catchUpFailures
+	// outgoing holds the views that other replicas fetch from this one, and holds their transfers from any source.
+	outgoing []*transfer.Outgoing
+	holds    []fetchHold
+	attempts streamAttempts
 	// stream describes the log, so it outlives a run of the replica and ends with the log's deletion.
 	stream streamRetention
 }
 
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
-	return s.compactIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil
+	return s.compactIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil ||
+		len(s.outgoing) > 0 || len(s.holds) > 0
 }
 
 // extendCompactionToSnapshot makes the next compaction cover the log up to the current snapshot.
@@ -71,6 +78,9 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	s := &r.snapshots
 	e := &l.environment
 	current := r.raft.GetSnapshot()
+	l.maintainStreams(r)
+	l.expireFetchHolds(r)
+	l.sampleRestoreSpace(r)
 	if r.stored.hasSnapshot() {
 		return
 	}
@@ -91,8 +101,8 @@ func (l *Loop) maintainSnapshots(r *replica) {
 	l.compactReleasedLog(r)
 	isDue := (logBytes >= l.getSnapshotLogBytes(r.id, current) || r.hasOutdatedProvenance()) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
-		// A checkpoint also frees the space of a full snapshot.
-		isDue = (isDue || current.HasState()) && e.Now-s.storedAt >= minCheckpointInterval.ToDuration(e.ElectionTimeout)
+		// A checkpoint also frees the space of a full snapshot, or of a staged one that the database has not needed.
+		isDue = (isDue || current.HasState() || current.StagedID != 0) && e.Now-s.storedAt >= minCheckpointInterval.ToDuration(e.ElectionTimeout)
 	} else {
 		isDue = isDue && s.compactIndex == 0
 	}
@@ -137,7 +147,7 @@ func (l *Loop) canSnapshot(r *replica) bool {
 	}
 	current := r.raft.GetSnapshot()
 	index := current.Position.Index
-	isReplaceable := index > 0 && (s.isDamaged || current.IsCheckpoint != l.shouldSaveCheckpoint(r))
+	isReplaceable := index > 0 && (s.isDamaged || current.StagedID != 0 || current.IsCheckpoint != l.shouldSaveCheckpoint(r))
 	hasStateToSave := a.dispatched > index || a.dispatched == index && isReplaceable
 	return a.haltErr == nil && !a.isRestoreRequired && hasStateToSave && !r.isDatabaseAhead()
 }
@@ -198,8 +208,9 @@ func (r *replica) isCurrentSnapshot(snapshot *wire.Snapshot) bool {
 
 // handleSnapshotStored makes a snapshot current once its record is durable.
 func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
-	l.removeSnapshotFile(r.id, r.raft.GetSnapshot().File)
+	l.discardSnapshot(r, r.raft.GetSnapshot())
 	r.raft.SetSnapshot(&stored.snapshot)
+	r.updateStreamOffers()
 	r.applier.retryAt = 0
 	s := &r.snapshots
 	s.storedAt = l.environment.Now
@@ -210,7 +221,7 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	}
 	s.checkIndex = s.savedCheckIndex
 	if stored != s.saved {
-		s.checkIndex, s.confirmationTime = 0, 0
+		s.checkIndex, s.confirmationTime, s.attempts = 0, 0, streamAttempts{}
 		l.discardCandidate(r)
 		r.handleSnapshotReceived(stored.snapshot.Position.Index)
 	}

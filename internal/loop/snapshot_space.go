@@ -1,12 +1,8 @@
 package loop
 
 import (
-	"fmt"
-	"log/slog"
-	"maps"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -97,85 +93,4 @@ func (l *Loop) recordSnapshotSpace(r *replica, work *task.SaveSnapshot) {
 func (l *Loop) isBackingOff(r *replica) bool {
 	s := &r.snapshots.space
 	return l.environment.Now < s.retryAt && (s.hasTriedReserve || !l.mayUseReserve(r))
-}
-
-// hasSpaceForSnapshot reports whether r may fetch offered, which replaces its own snapshot, beside the transfers and
-// restores that have begun. Only a voter, which a majority may need, takes the space of commands.
-func (l *Loop) hasSpaceForSnapshot(r *replica, offered *wire.Snapshot) bool {
-	space := &l.environment.Space
-	growthBytes := int64(offered.Size) - int64(r.raft.GetSnapshot().Size)
-	if !space.IsLimited || r.id == wire.CatalogGroup || growthBytes <= 0 {
-		return true
-	}
-	spareBytes := space.AvailableBytes - space.HeadroomBytes
-	if l.hasNoHeadroom() && r.raft.IsVoter() {
-		spareBytes = space.AvailableBytes + space.FollowerOvercommitBytes
-	}
-	if growthBytes > spareBytes {
-		return false
-	}
-	// The database may be on another volume, so its space only limits concurrency, and never refuses a sole restore.
-	restoreBytes := l.countPendingRestoreBytes(r)
-	if restoreBytes > 0 && r.applier.hasDatabase {
-		growthBytes += restoreBytes + estimateRestoreBytes(offered)
-	}
-	return growthBytes+l.receiver.CountUnwrittenBytes() <= spareBytes
-}
-
-// estimateRestoreBytes returns the space that a database needs to restore snapshot: once for its log, and once for its tables.
-func estimateRestoreBytes(snapshot *wire.Snapshot) int64 { return 2 * int64(snapshot.Size) }
-
-// pendingRestores holds the accepted snapshots that a database has yet to restore.
-type pendingRestores map[wire.GroupID]*pendingRestore
-
-type pendingRestore struct {
-	// byteCount is the result of estimateRestoreBytes.
-	byteCount int64
-	// readCount is the latest sample of Group.RestoreReadCount, and progressAt the time of the first sample with that value.
-	readCount  uint32
-	progressAt time.Duration
-}
-
-// detectStalledRestore samples the progress of r's restore, and reports whether it has made none for restoreStallTimeout.
-func (l *Loop) detectStalledRestore(r *replica, restore *pendingRestore) bool {
-	e := &l.environment
-	if readCount := r.group.RestoreReadCount.Load(); readCount != restore.readCount {
-		restore.readCount, restore.progressAt = readCount, e.Now
-	}
-	return restore.readCount > 0 && e.Now-restore.progressAt >= restoreStallTimeout.ToDuration(e.ElectionTimeout)
-}
-
-func (l *Loop) recordPendingRestore(r *replica, offered *wire.Snapshot) {
-	if r.applier.hasDatabase && l.environment.Space.IsLimited {
-		if l.restores[r.id] == nil { // a newer snapshot is no progress of a stalled restore
-			l.restores[r.id] = &pendingRestore{}
-		}
-		l.restores[r.id].byteCount = estimateRestoreBytes(offered)
-	}
-}
-
-// countPendingRestoreBytes sums l.restores without excluded, and removes the restores that have ended. A stalled
-// restore and the retries of one that did not fit are not counted, since they may never succeed.
-func (l *Loop) countPendingRestoreBytes(excluded *replica) (totalBytes int64) {
-	maps.DeleteFunc(l.restores, func(id wire.GroupID, restore *pendingRestore) bool {
-		r := l.replicas[id]
-		isPending := r != nil && r.group != nil &&
-			(l.receiver.IsReceiving(id) || r.stored.hasSnapshot() || r.applier.isWaiting && !reserve.IsVolumeFull(r.applier.err))
-		if isPending && r != excluded && !l.detectStalledRestore(r, restore) {
-			totalBytes += restore.byteCount
-		}
-		return !isPending
-	})
-	return totalBytes
-}
-
-// refuseOffer logs the first of the consecutive offers that do not fit. The leader repeats them, at no cost to the disk.
-func (l *Loop) refuseOffer(r *replica, offered *wire.Snapshot) {
-	if s := &r.snapshots.space; !s.hasRefusedOffer {
-		s.hasRefusedOffer = true
-		l.addLogRecord(LogRecord{
-			Level: slog.LevelWarn, Message: "not fetching a snapshot", Group: r.id,
-			Err: fmt.Errorf("it has %d bytes: %w", offered.Size, request.ErrDiskFull),
-		})
-	}
 }

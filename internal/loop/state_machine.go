@@ -24,9 +24,12 @@ func (l *Loop) startStateMachine(r *replica) {
 	r.group.Feed.LoadSkipped(r.snapshots.stream.skipped)
 	r.applier.hasDatabase = r.group.HasDatabase
 	if r.applier.hasDatabase {
-		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{Group: r.group, LastIndex: r.raft.GetDurableIndex()}})
+		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{
+			Group: r.group, LastIndex: r.raft.GetDurableIndex(), StagedIDs: r.listStagedIDs(),
+		}})
 	}
 	l.startHashChecks(r)
+	r.updateStreamOffers()
 }
 
 func (l *Loop) maintainStateMachine(r *replica) {

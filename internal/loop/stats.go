@@ -12,6 +12,8 @@ type Stats struct {
 	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets, Suspicions atomic.Uint64
 	// UnsealedSyncs counts those of Syncs that took one synced write.
 	UnsealedSyncs atomic.Uint64
+	// SnapshotsStreamed counts the received snapshots that came from a view.
+	SnapshotsStreamed atomic.Uint64
 	// BusyNanoseconds is the time spent in steps. The driver adds to it.
 	BusyNanoseconds atomic.Uint64
 	// CommitLatency runs from a call on this host to its commit, and SyncLatency from the start of a write to its end.

@@ -141,7 +141,7 @@ func (l *Loop) compactReleasedLog(r *replica) {
 			index = max(index, span.commandIndex)
 		}
 	}
-	if index > baseIndex || s.spans[0].lastIndex <= index {
+	if (index > baseIndex || s.spans[0].lastIndex <= index) && !l.isLogHeldForFetch(r, index) {
 		s.dropSpans(baseIndex, index)
 		r.compactLog(index)
 		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)

@@ -26,6 +26,12 @@ func (event Completed) handle(l *Loop) {
 		l.handleChunkRead(completion)
 	case *task.WriteChunk:
 		l.handleChunkWritten(completion)
+	case *task.OpenStream:
+		l.handleStreamOpened(completion)
+	case *task.ReadStream:
+		l.handleStreamRead(completion)
+	case *task.DiscardStaged:
+		l.logDiscardError(completion.Group.ID, completion.Err)
 	case *task.SaveSnapshot:
 		l.handleSnapshotSaved(completion)
 	case *task.DiscardSnapshot:
@@ -75,7 +81,7 @@ func (l *Loop) admitRead(work task.Task) bool {
 }
 
 func isDamage(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, snapshot.ErrCorrupt)
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, snapshot.ErrCorrupt) || errors.Is(err, task.ErrStagedMissing)
 }
 
 // maxActiveReads bounds a host's disk reads for its peers, and with them the catch-up traffic that it sends. Its own

@@ -41,8 +41,11 @@ func (l *Loop) boundUnappliedLog(r *replica) {
 	if count := r.group.SnapshotWriteCount.Load(); count != u.writeCount || !r.snapshots.isSaving || u.writeCountSince == 0 {
 		u.writeCount, u.writeCountSince = count, l.getRunningTime()
 	}
-	switch isDue := l.needsLeaderSnapshot(r); {
-	case isDue && !r.raft.NeedsRepair():
+	switch isDue, isOptional := l.needsLeaderSnapshot(r); {
+	case isOptional && isDue && (!r.raft.NeedsRepair() || r.raft.IsRepairOptional()):
+		u.isRequested = true
+		r.raft.RequestSnapshot(r.raft.GetCommit())
+	case isDue && (!r.raft.NeedsRepair() || r.raft.IsRepairOptional()):
 		u.isRequested = true
 		r.raft.SetRepairIndex(r.raft.GetCommit())
 	case !isDue && u.isRequested:
@@ -51,30 +54,32 @@ func (l *Loop) boundUnappliedLog(r *replica) {
 	}
 }
 
-func (l *Loop) needsLeaderSnapshot(r *replica) bool {
+// needsLeaderSnapshot also reports whether the replica can go on serving while it waits for one.
+func (l *Loop) needsLeaderSnapshot(r *replica) (isDue, isOptional bool) {
 	a, e, u := &r.applier, &l.environment, &r.machine.unappliedLog
 	blockedCutoff := l.getRunningTime() - blockedApplyTimeout.ToDuration(e.ElectionTimeout)
 	isBlocked := u.appliedSince <= blockedCutoff
 	// A slow Restore would never catch up if each one were followed by another.
 	isStalled := a.haltErr != nil || a.err != nil || isBlocked && (!a.isRestoreRequired || e.Space.IsScarce)
-	// A replica that only cannot save still serves, and the request makes it count as unhealthy. So it waits until its
-	// log is about to fill the volume.
+	// A replica that only cannot save asks while a state that has grown by as much as the log still fits. Before protocol
+	// version 6 a request makes it count as unhealthy, so it then waits until its log is about to fill the volume.
 	isSaveStalled := u.hasSaveFailed || u.writeCountSince <= blockedCutoff
-	isStalled = isStalled || isSaveStalled && l.hasNoHeadroom() && r.countLogBytes() > e.Space.AvailableBytes
+	isOptional = !isStalled && e.IsProtocol6Finalized
+	isStalled = isStalled || isSaveStalled && (isOptional && e.Space.IsLimited || l.hasNoHeadroom()) && r.countLogBytes() > e.Space.AvailableBytes
 	// In a dispute this replica may be the one whose data is right.
 	isDisputed := r.machine.detector != nil && r.machine.detector.IsDisputed()
 	// A diverged replica supplies no snapshot, so only its log can pass committed entries on.
 	isLogNeeded := r.raft.GetHardState().Diverged && !e.Space.IsScarce
 	if !isStalled || isDisputed || isLogNeeded || r.raft.IsLeader() || !r.acceptsSnapshots() || r.machine.rebuild != nil ||
 		r.raft.GetCommit() <= r.raft.GetSnapshot().Position.Index {
-		return false
+		return false, false
 	}
 	stateBytes := max(r.raft.GetSnapshot().Size, r.snapshots.stateBytes)
 	limitBytes := l.getOverdueLogBytes(stateBytes)
 	if e.Space.IsScarce {
 		limitBytes = min(limitBytes, max(stateBytes, uint64(l.config.Limits.AppendBytes)))
 	}
-	return uint64(r.countLogBytes()) > limitBytes
+	return uint64(r.countLogBytes()) > limitBytes, isOptional
 }
 
 // declineOffer reports whether offered was requested to shorten the log, but is larger than that. A replica with a

@@ -235,9 +235,9 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 }
 
 func (r *Replica) sendHeartbeatResponse(lane wire.Lane, round uint64) {
-	r.following.hasRequestedRepair = r.repairIndex != 0
+	r.following.hasRequestedRepair = r.getReportedRepairIndex() != 0
 	SendToLeader(r, lane, wire.HeartbeatResponse{
-		Round: round, RepairIndex: max(r.repairIndex, r.getRequiredSnapshotIndex()), LeadershipIneligible: r.isReportedIneligible(),
+		Round: round, RepairIndex: max(r.getReportedRepairIndex(), r.getRequiredSnapshotIndex()), LeadershipIneligible: r.isReportedIneligible(),
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 		CanStoreWhileIneligible: r.environment.Priority == wire.PriorityIneligible && !r.environment.DiskFaulty,
@@ -250,11 +250,11 @@ const maxIndex = 1 << 62
 // handleSnapshotOffer reports false if the message is one that no correct leader sends.
 func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 	position := m.Snapshot.Position
-	if position.Index == 0 || position.Index >= maxIndex || position.Term == 0 || position.Term > r.state.Term {
+	if !r.isValidSnapshotPosition(position) {
 		return false
 	}
 	r.leaveFastPath()
-	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) || position.Index < r.getRequiredSnapshotIndex() {
+	if !r.assertTermStarts(m.Starts) || !r.assertCompatible(position) || m.GetLeastIndex() < r.getRequiredSnapshotIndex() {
 		return true
 	}
 	isCovered := position.Index <= r.commit || r.log.contains(position)
@@ -263,8 +263,8 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 		r.following.responseDue = true
 		r.followCommit(position.Index)
 	}
-	if !isCovered || r.repairIndex != 0 && position.Index >= r.repairIndex {
-		r.offer = &m.Snapshot
+	if !isCovered || r.repairIndex != 0 && m.GetLeastIndex() >= r.repairIndex {
+		r.offer = &m
 		r.offerSource = r.following.leader
 		r.following.offer = &m
 	}
@@ -300,7 +300,7 @@ func (r *Replica) flushFollower() {
 	}
 	r.sendGrant()
 	f := &r.following
-	if r.repairIndex != 0 && f.leader != nil && !f.hasRequestedRepair {
+	if r.getReportedRepairIndex() != 0 && f.leader != nil && !f.hasRequestedRepair {
 		r.sendHeartbeatResponse(wire.LaneData, 0) // the term may end before its first heartbeat
 	}
 	match := r.getMatch()

@@ -12,7 +12,7 @@ func (r *Replica) IsCatchingUp() bool {
 
 // canApply reports whether the state machine works and has caught up. It does not depend on leader jobs.
 func (r *Replica) canApply() bool {
-	return !r.faults.HasApplyFault && r.repairIndex == 0 && !r.IsReplaying()
+	return !r.faults.HasApplyFault && r.getReportedRepairIndex() == 0 && !r.IsReplaying()
 }
 
 // isServing reports whether the log of f keeps up, and its state machine has caught up.

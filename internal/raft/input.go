@@ -8,7 +8,7 @@ func (r *Replica) GetApplied() uint64 { return r.applied }
 
 // SetRepairIndex asks the leader for a snapshot that covers index, up to which stored data is unreadable. Zero cancels
 // the request.
-func (r *Replica) SetRepairIndex(index uint64) { r.repairIndex = index }
+func (r *Replica) SetRepairIndex(index uint64) { r.repairIndex, r.isRepairOptional = index, false }
 
 // NeedsRepair reports whether a request of SetRepairIndex is outstanding.
 func (r *Replica) NeedsRepair() bool { return r.repairIndex != 0 }

@@ -12,7 +12,7 @@ func (r *Replica) TakeLogReads() []LogRead {
 }
 
 // TakeOffer returns a snapshot to fetch from source, or nil.
-func (r *Replica) TakeOffer() (offer *wire.Snapshot, source *Link) {
+func (r *Replica) TakeOffer() (offer *wire.SnapshotOffer, source *Link) {
 	if r.offer == nil {
 		return nil, nil
 	}

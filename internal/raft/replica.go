@@ -52,7 +52,7 @@ type Replica struct {
 	// logReads lists the entries that the loop should read from disk and pass to HandleLogRead.
 	logReads []LogRead
 	// offer is a snapshot that the loop should fetch from offerSource.
-	offer *wire.Snapshot
+	offer *wire.SnapshotOffer
 	// snapshotRequested says that a follower needs a newer snapshot than the stored one.
 	snapshotRequested bool
 
@@ -65,6 +65,8 @@ type Replica struct {
 	isSnapshotTooLarge bool
 	// repairIndex, if not zero, says that stored data up to this index is unreadable.
 	repairIndex uint64
+	// isRepairOptional says that the data is intact, and that repairIndex is from RequestSnapshot.
+	isRepairOptional bool
 	// requiredSnapshotIndex is the argument of RequireSnapshot.
 	requiredSnapshotIndex uint64
 	// abstainUntil keeps the replica from campaigning, because it could not replicate its log.

@@ -37,6 +37,7 @@ type follower struct {
 	contactAt, progressAt time.Duration
 	matchedAt             time.Duration // when match last advanced
 	repairIndex           uint64
+	requestedIndex        uint64 // the minIndex of RequireFileFor, until the next Tick
 	// firstBatch is the number of the first batch that was meant for replica, and not for an earlier id on its host.
 	firstBatch uint64
 	// stallCount counts the suspicions of link since match last advanced, during which a commit has waited.
@@ -53,6 +54,8 @@ type follower struct {
 	isDamaged, canApply bool
 	// canStoreWhileIneligible is that of the latest heartbeat response.
 	canStoreWhileIneligible bool
+	// needsFile says that the follower has declined the offer of a stream.
+	needsFile bool
 
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.
@@ -245,15 +248,6 @@ func (r *Replica) recordSent(f *follower, entryCount int, sent inflightAppend) {
 	f.link.getWindow(sent.isLarge).bytes += sent.size
 }
 
-func (r *Replica) sendOffer(f *follower) {
-	if !r.prepareOffer() {
-		return
-	}
-	SendTo(r, f.link, f.replica, wire.LaneData, wire.SnapshotOffer{
-		Snapshot: r.describeOffer(), Starts: r.listStartsToMatch(f, r.snapshot.Position.Term),
-	})
-}
-
 // releaseInflight frees the window that the appends up to index hold.
 func (r *Replica) releaseInflight(f *follower, index uint64) {
 	count := 0
@@ -353,12 +347,14 @@ func (r *Replica) tickReplication(f *follower) {
 		r.sendAppend(f, nil)
 	}
 	f.behind = false
+	f.repairIndex, f.requestedIndex = max(f.repairIndex, f.requestedIndex), 0
+	f.needsFile = f.needsFile && (f.mode != modeReplicate || f.isDamaged || f.repairIndex != 0)
 	r.answerRepairRequest(f)
 }
 
 // answerRepairRequest offers f a snapshot that covers its repairIndex, or asks the loop for one.
 func (r *Replica) answerRepairRequest(f *follower) {
-	if f.repairIndex > r.snapshot.Position.Index {
+	if f.repairIndex > r.snapshot.Position.Index && !r.canOfferStream(f) {
 		r.snapshotRequested = true
 	} else if f.repairIndex != 0 {
 		r.sendOffer(f)

@@ -110,7 +110,7 @@ var hostCommands = map[string]func(s *script, h *scriptHost){
 		if h.replica.offer == nil {
 			s.command.Fatalf(s.t, "host %d has no snapshot offer", h.id)
 		}
-		if offer := h.replica.offer; h.replica.InstallSnapshot(offer) {
+		if offer := &h.replica.offer.Snapshot; h.replica.InstallSnapshot(offer) {
 			h.installed = offer
 		}
 		h.replica.offer = nil

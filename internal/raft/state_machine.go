@@ -13,6 +13,8 @@ type offers struct {
 	requiresRelease bool
 	// These describe the stored snapshot.
 	isConfirmed, isReleased bool
+	// allowsStreams says that a checkpoint may be offered; see SetStreamsAllowed.
+	allowsStreams bool
 }
 
 // prepareOffer records that a follower needs the snapshot, and reports whether it can be offered now.
@@ -27,6 +29,7 @@ func (r *Replica) prepareOffer() bool {
 // describeOffer returns the stored snapshot without the provenance that is local to this replica.
 func (r *Replica) describeOffer() wire.Snapshot {
 	snapshot := r.snapshot
+	snapshot.StagedID = 0
 	snapshot.Provenance = wire.Provenance{IsConfirmed: r.IsSnapshotConfirmed() && r.environment.IsProtocol6Finalized}
 	return snapshot
 }

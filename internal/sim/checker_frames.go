@@ -52,6 +52,10 @@ func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 		w.count("read query")
 	case wire.KindSealRequest:
 		w.count("seal request")
+	case wire.KindStreamDescription:
+		if wire.DecodeStreamDescription(body).Status == wire.StreamComplete {
+			w.count("complete stream")
+		}
 	case wire.KindChunk:
 		w.count("snapshot chunk")
 	case wire.KindChunkRequest:

@@ -19,6 +19,7 @@ type database struct {
 	backup   databaseContent
 	// syncableCount is the length of versions after the previous SyncState, for settings.syncsLazily.
 	syncableCount int
+	staged        map[uint64][]byte
 }
 
 type databaseContent struct {
@@ -26,6 +27,8 @@ type databaseContent struct {
 	lineage   *lineageRecord
 	isPartial bool
 	label     string
+	// committedID is the last argument of a CommitStaged that has succeeded.
+	committedID uint64
 }
 
 func (d *database) getContent() databaseContent { return d.versions[len(d.versions)-1] }
@@ -64,6 +67,9 @@ func (r *replica) addExtensions() {
 		r.machine.Database = r.state
 		r.machine.BatchApplier = r.state
 		r.handle.HasDatabase = true
+		if s.hasStaging {
+			r.handle.Stager = r.state
+		}
 		if s.hasLabels {
 			r.machine.Labeler = r.state
 			r.handle.HasLabel = true
@@ -112,18 +118,23 @@ func (w *world) emptyDestroyedDatabases() {
 // writeDatabase does nothing once the host has crashed.
 func (m *stateMachine) writeDatabase(isPartial bool) {
 	if d := m.database; d != nil && m.replica.process.host.disk.crashImage == nil {
-		content := databaseContent{m.machineContent, m.replica.lineage, isPartial, d.getContent().label}
+		content := databaseContent{m.machineContent, m.replica.lineage, isPartial, d.getContent().label, d.getContent().committedID}
 		d.versions = append(d.versions, content)
 	}
 }
 
 // beginDatabaseRestore leaves the database half restored, and may crash the host in that state.
 func (m *stateMachine) beginDatabaseRestore() {
-	h := m.replica.process.host
 	m.writeDatabase(true)
 	m.hasUnsyncedRestore = true
+	m.drawCrash("crash in a restore")
+}
+
+// drawCrash may crash the host at this point of a restore, and then counts name.
+func (m *stateMachine) drawCrash(name string) {
+	h := m.replica.process.host
 	if h.world.canInjectFault() && h.disk.crashImage == nil && h.world.drawChance(h.world.settings.restoreCrashRate) {
-		h.world.count("crash in a restore")
+		h.world.count(name)
 		h.disk.crashImage = h.disk.memory.Clone()
 	}
 }
@@ -147,6 +158,9 @@ func (m *stateMachine) LoadAppliedIndex() (uint64, error) {
 	r := m.replica
 	h := r.process.host
 	content := m.database.getContent()
+	if m.hasCommitted && !content.isPartial {
+		return content.index, nil
+	}
 	m.machineContent = content.machineContent
 	m.isLoaded = true
 	index := content.index
@@ -216,6 +230,7 @@ func (r *replica) replaceDatabase(content databaseContent, downtime time.Duratio
 	h.hasForgotten = true
 	h.hasFlippedBit = true
 	r.state.database.replaceContent(content)
+	r.state.database.staged = nil
 }
 
 // startRebuild does what Host.RebuildReplica does, with a context that ends after timeout.
@@ -237,6 +252,7 @@ func drawExtensionSettings(random *rand.Rand) settings {
 	variant := random.IntN(6)
 	s.syncsLazily = variant < 2
 	s.hasLabels = variant%2 == 0
+	s.hasStaging = variant != 1 && variant != 4
 	if s.isGraceful {
 		return s
 	}

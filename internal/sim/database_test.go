@@ -22,12 +22,23 @@ func TestStateMachineSeeds(t *testing.T) {
 		}
 		return runWithSettings(drawExtensionSettings, seed, trace)
 	}
+	totals := map[string]int{}
 	runInParallel(runSeed, *firstSeed, cmp.Or(*seedCount, seedsPerCore), func(seed uint64, report *Report) bool {
 		if report.Err != nil {
 			t.Errorf("seed %d: %v", seed, report.Err)
 		}
-		return !t.Failed()
+		for name, count := range report.Counts {
+			totals[name] += count
+		}
+		return *seedCount != 0 || !t.Failed()
 	})
+	for _, name := range []string{
+		"complete stream", "staged commit", "repeated staged commit", "crash after staging", "crash before a staged commit",
+	} {
+		if t.Logf("%s: %d", name, totals[name]); totals[name] == 0 && *seedCount == 0 && checksSeedCoverage {
+			t.Errorf("no seed has had the event %q", name)
+		}
+	}
 }
 
 func getDatabaseSettings() settings {

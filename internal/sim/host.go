@@ -164,7 +164,8 @@ func (h *host) start() {
 	p.checkIncarnation(stored.State.Incarnation)
 	p.runner = newAgentRunner(p, &stored)
 	config := loop.Config{
-		Host: h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
+		Ledger: p.storage.GetLedger(),
+		Host:   h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
 		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
 		GroupsPerTick: s.groupsPerTick, ConfiguredPeers: p.runner.registry.ListConfiguredContacts(),
 		HeldFences: p.runner.registry.ListHeldFences(), SealsEveryWrite: s.sealsEveryWrite,
@@ -193,6 +194,7 @@ func (h *host) crash(isPowerLoss bool) {
 	if isPowerLoss {
 		h.dropUnsyncedDatabaseWrites()
 	}
+	h.process.endStreams()
 	h.process, h.isSilent = nil, isPowerLoss && w.drawChance(0.5)
 	for _, peer := range w.hosts {
 		w.refuseConnection(peer, h)

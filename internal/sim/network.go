@@ -174,6 +174,9 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindCommitNotice:        describeBody(wire.DecodeCommitNotice),
 	wire.KindSnapshotOffer:       describeBody(wire.DecodeSnapshotOffer),
 	wire.KindChunkRequest:        describeBody(wire.DecodeChunkRequest),
+	wire.KindStreamRequest:       describeBody(wire.DecodeStreamRequest),
+	wire.KindStreamDescription:   describeBody(wire.DecodeStreamDescription),
+	wire.KindFetchNotice:         describeBody(wire.DecodeFetchNotice),
 	wire.KindForwardRejection:    describeBody(wire.DecodeForwardRejection),
 	wire.KindCatalog:             func(d *wire.Decoder) string { return string(wire.DecodeCatalogMessage(d).Data) },
 	wire.KindAppend: func(d *wire.Decoder) string {

@@ -17,6 +17,8 @@ type stateMachine struct {
 	database *database // or nil
 	// isLoaded says that the state has come from database, and not from a Restore.
 	isLoaded, hasUnsyncedRestore bool
+	// hasCommitted says that CommitStaged has been called.
+	hasCommitted bool
 	// failureCount is the number of Snapshot and Restore calls that are still to fail.
 	failureCount int
 	// shouldPanic makes the next Apply halt the replica, until the group is restarted.
@@ -80,21 +82,29 @@ func (m *stateMachine) Snapshot() (io.WriterTo, error) {
 
 // Restore implements apply.StateMachine. An injected failure leaves the state unusable.
 func (m *stateMachine) Restore(reader io.Reader) error {
-	h, g := m.replica.process.host, m.replica.record
 	m.chain++
 	m.beginDatabaseRestore()
-	if m.isLoaded {
-		m.isLoaded = false
-		m.index = 0 // the database may have been ahead of the log
-	}
+	m.forgetLoadedIndex()
 	if m.failureCount > 0 {
 		m.failureCount--
 		return errInjected
 	}
 	payload, err := io.ReadAll(reader)
-	if err != nil {
-		return err
+	if err == nil {
+		m.installPayload(payload)
 	}
+	return err
+}
+
+// forgetLoadedIndex lets a restore lower the index of a database, which may have been ahead of the log.
+func (m *stateMachine) forgetLoadedIndex() {
+	if m.isLoaded {
+		m.isLoaded, m.index = false, 0
+	}
+}
+
+func (m *stateMachine) installPayload(payload []byte) {
+	h, g := m.replica.process.host, m.replica.record
 	decoder, previous := wire.NewDecoder(payload), m.index
 	m.index, m.chain = decoder.ReadFixed64(), decoder.ReadFixed32()
 	suffix, hasState := bytes.CutPrefix(payload, m.encode())
@@ -107,7 +117,6 @@ func (m *stateMachine) Restore(reader io.Reader) error {
 		m.checkRestoredDeviation()
 	}
 	m.writeDatabase(false)
-	return nil
 }
 
 func isRestore(item task.ApplyItem) bool {

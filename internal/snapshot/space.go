@@ -19,32 +19,39 @@ func (s *Store) runWrite(byteCount int, write func() error) error {
 	return s.reserve.RunWrite(int64(byteCount), s.logReserveBytes.Load(), write)
 }
 
-// SetSpareBytes sets the space that the writers with LimitToSpareSpace share until the next call. reservedBytes is the
-// size of the largest payload for whose successor the reserve has space.
-func (s *Store) SetSpareBytes(spareBytes, reservedBytes int64) {
+// SetReservedBytes sets the size of the largest payload for whose successor the reserve has space.
+func (s *Store) SetReservedBytes(reservedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.spareBytes, s.reservedBytes = spareBytes, reservedBytes
+	s.reservedBytes = reservedBytes
+}
+
+// SetDatabase records whether group has a database. The successor of its payload is then a checkpoint, which needs no space.
+func (s *Store) SetDatabase(group wire.GroupID, hasDatabase bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.databases[group] == hasDatabase {
+		return
+	}
+	if s.databases[group] = hasDatabase; !hasDatabase {
+		delete(s.databases, group)
+	}
+	if len(s.payloads[group]) > 0 {
+		s.usage = s.sumUsage(math.MaxInt64)
+	}
 }
 
 // errNoSpareSpace ends a snapshot before it makes the host refuse the commands of other groups.
 var errNoSpareSpace = fmt.Errorf("it does not fit beside the space that the log needs: %w", syscall.ENOSPC)
 
-// takeSpareBytes charges the part of a payload of group from offset to end that neither the reserve nor creditBytes
-// covers.
-func (s *Store) takeSpareBytes(group wire.GroupID, offset, end, creditBytes int64) error {
+// getCoveredBytes returns the size up to which the reserve has space for a new payload of group.
+func (s *Store) getCoveredBytes(group wire.GroupID) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	coveredBytes := s.payloads[group].computeUsage().LargestBytes
-	if coveredBytes > s.reservedBytes {
-		coveredBytes = 0
+	if coveredBytes := s.computeUsage(group).LargestBytes; coveredBytes <= s.reservedBytes {
+		return coveredBytes
 	}
-	byteCount := max(end-max(offset, coveredBytes, creditBytes), 0)
-	if byteCount > s.spareBytes {
-		return errNoSpareSpace
-	}
-	s.spareBytes -= byteCount
-	return nil
+	return 0
 }
 
 // Usage describes the payloads in files.
@@ -66,8 +73,8 @@ func (s *Store) GetUsage(maxBytes int64) Usage {
 }
 
 func (s *Store) sumUsage(maxBytes int64) (sum Usage) {
-	for _, sizes := range s.payloads {
-		if usage := sizes.computeUsage(); usage.LargestBytes <= maxBytes {
+	for group := range s.payloads {
+		if usage := s.computeUsage(group); usage.LargestBytes <= maxBytes {
 			sum.LargestBytes = max(sum.LargestBytes, usage.LargestBytes)
 			sum.TransientBytes += usage.TransientBytes
 		}
@@ -84,7 +91,11 @@ type payloadSize struct {
 // payloadSizes maps the files of one group to the sizes of their payloads.
 type payloadSizes map[uint64]payloadSize
 
-func (p payloadSizes) computeUsage() (usage Usage) {
+func (s *Store) computeUsage(group wire.GroupID) (usage Usage) {
+	if s.databases[group] {
+		return usage
+	}
+	p := s.payloads[group]
 	for _, size := range p {
 		if size.isFinished {
 			usage.LargestBytes = max(usage.LargestBytes, size.byteCount)
@@ -105,7 +116,7 @@ func (s *Store) recordPayloadSize(group wire.GroupID, file uint64, size payloadS
 		sizes = payloadSizes{}
 		s.payloads[group] = sizes
 	}
-	before := sizes.computeUsage()
+	before := s.computeUsage(group)
 	sizes[file] = size
 	if size.byteCount == 0 {
 		delete(sizes, file)
@@ -113,7 +124,7 @@ func (s *Store) recordPayloadSize(group wire.GroupID, file uint64, size payloadS
 	if len(sizes) == 0 {
 		delete(s.payloads, group)
 	}
-	after := sizes.computeUsage()
+	after := s.computeUsage(group)
 	s.usage.TransientBytes += after.TransientBytes - before.TransientBytes
 	s.usage.LargestBytes = max(s.usage.LargestBytes, after.LargestBytes)
 	if after.LargestBytes < before.LargestBytes && before.LargestBytes == s.usage.LargestBytes {

@@ -37,13 +37,14 @@ type Store struct {
 	logReserveBytes atomic.Int64
 	// Budget, if it is set before the first use, schedules the writes and the removal of large files.
 	Budget *iobudget.Budget
+	Ledger reserve.Ledger
 
-	mutex        sync.Mutex
-	readerCounts map[string]int // by path
-	payloads     map[wire.GroupID]payloadSizes
-	usage        Usage
-	// These are the arguments of SetSpareBytes, less what has been written since.
-	spareBytes, reservedBytes int64
+	mutex         sync.Mutex
+	readerCounts  map[string]int // by path
+	payloads      map[wire.GroupID]payloadSizes
+	usage         Usage
+	databases     map[wire.GroupID]bool
+	reservedBytes int64
 }
 
 func formatFileName(group wire.GroupID, file uint64) string {
@@ -59,7 +60,7 @@ func (s *Store) formatPath(group wire.GroupID, file uint64) string {
 func OpenStore(filesystem vfs.FS, dataDirectory string, groups []wire.StoredGroup) (*Store, error) {
 	s := &Store{
 		fs: filesystem, directory: filepath.Join(dataDirectory, directoryName), readerCounts: map[string]int{},
-		payloads: map[wire.GroupID]payloadSizes{}, reserve: reserve.New(filesystem, dataDirectory),
+		payloads: map[wire.GroupID]payloadSizes{}, databases: map[wire.GroupID]bool{}, reserve: reserve.New(filesystem, dataDirectory),
 	}
 	if err := s.removeUnreferencedFiles(groups); err != nil {
 		return nil, fmt.Errorf("open snapshot directory %q: %w", s.directory, err)

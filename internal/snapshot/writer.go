@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -36,6 +37,8 @@ type Writer struct {
 	pieceBytes  int // between two syncs, or zero if the budget has yet to be asked
 	// Priority is that of the writes in the store's budget. It may change between calls.
 	Priority iobudget.Priority
+	// Reservation, if set, is told of the written bytes. It may change between calls.
+	Reservation *reserve.Reservation
 	// isLimited and creditBytes are set by LimitToSpareSpace. flushedBytes is the part of the payload before offset.
 	isLimited                 bool
 	creditBytes, flushedBytes int64
@@ -48,7 +51,7 @@ func (s *Store) NewWriter(group wire.GroupID, file uint64, inlineLimit int) *Wri
 	return &Writer{store: s, group: group, file: file, inlineLimit: inlineLimit}
 }
 
-// LimitToSpareSpace makes w fail with ENOSPC rather than exceed the space of Store.SetSpareBytes. The first
+// LimitToSpareSpace makes w fail with ENOSPC rather than exceed the spare space of Store.Ledger. The first
 // creditBytes of the payload do not count.
 func (w *Writer) LimitToSpareSpace(creditBytes int64) { w.isLimited, w.creditBytes = true, creditBytes }
 
@@ -124,10 +127,15 @@ func (w *Writer) endBlock() {
 func (w *Writer) flushBuffer() error {
 	end := w.offset + int64(len(w.buffer))
 	payloadBytes := end - headerBytes - int64(w.blockIndex)*crc32.Size
-	if w.isLimited {
-		if err := w.store.takeSpareBytes(w.group, w.flushedBytes, payloadBytes, w.creditBytes); err != nil {
-			return err
+	if w.isLimited { // the size of a save is unknown, so it reserves each piece
+		byteCount := max(payloadBytes-max(w.flushedBytes, w.store.getCoveredBytes(w.group), w.creditBytes), 0)
+		piece := w.store.Ledger.NewReservation()
+		if !piece.Extend(byteCount, 0) {
+			return errNoSpareSpace
 		}
+		defer piece.RecordWritten(byteCount)
+	} else if w.Reservation != nil {
+		defer w.Reservation.RecordWritten(payloadBytes - w.flushedBytes)
 	}
 	w.flushedBytes = payloadBytes
 	w.store.recordPayloadSize(w.group, w.file, payloadSize{byteCount: payloadBytes})

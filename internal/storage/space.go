@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -18,11 +19,18 @@ const (
 	maxRelocationBytes = 32 << 20
 )
 
+// SetDatabase records whether the state machine of group has a database.
+func (s *Storage) SetDatabase(group wire.GroupID, hasDatabase bool) {
+	s.snapshots.SetDatabase(group, hasDatabase)
+}
+
 // ManageSpace measures the volume, adjusts the reserve, and makes the log shrink if space is scarce. The result is
 // valid even with an error. Calls must not overlap.
 func (s *Storage) ManageSpace() (task.SpaceReport, error) {
+	measurement := s.GetLedger().BeginMeasurement()
 	space, err := vfs.MeasureSpace(s.fs, s.directory)
 	if err != nil {
+		s.GetLedger().RemoveLimit()
 		s.Log.PlanReclamation(wal.Volume{})
 		if errors.Is(err, errors.ErrUnsupported) {
 			err = nil
@@ -57,7 +65,8 @@ func (s *Storage) ManageSpace() (task.SpaceReport, error) {
 		ReserveBytes:            targetBytes + marginBytes - logBytes/4,
 		HeadroomBytes:           headroomBytes,
 	}
-	s.snapshots.SetSpareBytes(max(report.AvailableBytes-headroomBytes, 0), snapshots.LargestBytes)
+	s.snapshots.SetReservedBytes(snapshots.LargestBytes)
+	s.GetLedger().SetSpareBytes(measurement, report.AvailableBytes-headroomBytes)
 	report.IsScarce = report.AvailableBytes < 2*logBytes+snapshots.LargestBytes/4 // a large snapshot takes long
 	s.Log.PlanReclamation(wal.Volume{CapacityBytes: space.CapacityBytes, IsScarce: report.IsScarce})
 	if report.AvailableBytes < headroomBytes {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
@@ -39,6 +40,10 @@ type Storage struct {
 
 	// Throttle, if set, is called before snapshot bytes are written, and may block to limit their rate.
 	Throttle func(byteCount int)
+	// WaitForMeasurement, if set, returns after a new call of ManageSpace.
+	WaitForMeasurement func()
+	// otherLedgers maps the vfs.Space.Volume of a database's volume to its *reserve.Ledger.
+	otherLedgers sync.Map
 }
 
 // Open recovers the directory that options names.
@@ -94,6 +99,10 @@ func (s *Storage) Run(work task.Task) {
 		})
 	case *task.WriteChunk:
 		work.Err = s.writeChunk(work)
+	case *task.ReadStream:
+		work.Err = s.readStream(work)
+	case *task.DiscardStaged:
+		work.Err = discardStaged(work)
 	case *task.SaveSnapshot:
 		work.Err = s.saveSnapshot(work)
 	case *task.DiscardSnapshot:
@@ -179,6 +188,7 @@ func (s *Storage) saveSnapshot(work *task.SaveSnapshot) error {
 		storage: s, group: work.Group, writer: s.snapshots.NewWriter(work.Group.ID, work.Snapshot.File, s.inlineBytes),
 	}
 	writer.writer.Priority = work.Priority
+	s.SetDatabase(work.Group.ID, work.Group.HasDatabase)
 	if work.IsLimitedToSpareSpace {
 		writer.writer.LimitToSpareSpace(work.CreditBytes)
 	}
@@ -216,12 +226,14 @@ func (s *Storage) writeChunk(work *task.WriteChunk) error {
 		work.Writer = s.snapshots.NewWriter(work.Group, work.Snapshot.File, s.inlineBytes)
 	}
 	work.Writer.Priority = work.Priority
+	if work.Sink != nil && work.Sink.Stage != nil {
+		return s.stageChunk(work)
+	}
+	work.Writer.Reservation = work.Reservation
 	expected := work.Snapshot
 	var err error
 	for _, part := range work.Parts {
-		if expected.Size > DefaultInlineBytes && s.Throttle != nil {
-			s.Throttle(len(part))
-		}
+		s.throttleChunk(work, part)
 		_, err = work.Writer.Write(part) // all calls fail after an error
 	}
 	if err == nil && work.IsLast {
@@ -232,10 +244,20 @@ func (s *Storage) writeChunk(work *task.WriteChunk) error {
 		return err
 	}
 	if actual := &work.Snapshot; actual.Size != expected.Size || actual.Checksum != expected.Checksum {
-		err = fmt.Errorf("snapshot at index %d does not match its checksum", expected.Position.Index)
+		err = newChecksumError(&expected)
 		if actual.File != 0 {
 			err = errors.Join(err, s.snapshots.Remove(work.Group, actual.File))
 		}
 	}
 	return err
+}
+
+func (s *Storage) throttleChunk(work *task.WriteChunk, part []byte) {
+	if work.Snapshot.Size > DefaultInlineBytes && s.Throttle != nil {
+		s.Throttle(len(part))
+	}
+}
+
+func newChecksumError(received *wire.Snapshot) error {
+	return fmt.Errorf("snapshot at index %d does not match its checksum", received.Position.Index)
 }

@@ -24,7 +24,7 @@ type ApplyBatch struct {
 type ApplyItem struct {
 	Entry   wire.Entry
 	Request *request.Request // to complete with the entry's result and then to release, or nil
-	Work    Completion       // a *Restore, *SaveSnapshot or *LoadDatabase
+	Work    Completion       // a *Restore, *SaveSnapshot, *OpenStream or *LoadDatabase
 }
 
 // Restore restores a state machine from Snapshot. It runs on the apply worker, which sets Err and posts it back.
@@ -54,6 +54,10 @@ type LoadDatabase struct {
 	TaggedIndex uint64
 	// StoresTags says that Tag is from the database itself, and not from its label.
 	StoresTags bool
+	// StagedIDs lists the staged snapshots that the log names. The worker removes those that the database lacks, and
+	// discards the database's others. DiscardErr is the failure of that.
+	StagedIDs  []uint64
+	DiscardErr error
 }
 
 // HistoryMatch relates the history id in a database's label to the host's.

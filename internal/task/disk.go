@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -37,14 +38,16 @@ type ReadChunk struct {
 // WriteChunk appends Parts to an incoming snapshot, and creates Writer for the first chunk. After the last chunk it
 // verifies the payload and completes Snapshot and Inline. On an error it removes what was written.
 type WriteChunk struct {
-	Group    wire.GroupID
-	Snapshot wire.Snapshot
-	Parts    [][]byte
-	IsLast   bool
-	Priority iobudget.Priority
-	Writer   *snapshot.Writer
-	Inline   []byte
-	Err      error
+	Group       wire.GroupID
+	Snapshot    wire.Snapshot
+	Parts       [][]byte
+	IsLast      bool
+	Priority    iobudget.Priority
+	Reservation *reserve.Reservation // or nil
+	Sink        *StreamSink          // nil unless the source is a stream
+	Writer      *snapshot.Writer
+	Inline      []byte
+	Err         error
 }
 
 // SaveSnapshot takes a snapshot. It starts as an ApplyItem, for which the apply worker sets View, and continues as

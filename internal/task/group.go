@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/feed"
+	"github.com/lorimer-scheduling/termraft/internal/pipe"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -47,6 +48,8 @@ type Group struct {
 
 	// HasDatabase, HasLabel and HasHash describe the state machine. They are set before the start.
 	HasDatabase, HasLabel, HasHash bool
+	// Stager is the database, if that can stage a snapshot. It is set before the start.
+	Stager pipe.Stager
 	// HashConfirmation is a divergence.Confirmation, which the loop writes if HasHash is set.
 	HashConfirmation atomic.Uint32
 	// BackupCount is the number of backups in progress, during which no checkpoint replaces a full snapshot.
@@ -55,7 +58,8 @@ type Group struct {
 	// RunningIndex is the group's index among the loop's running replicas. Only the loop may use it.
 	RunningIndex int
 
-	view atomic.Pointer[View]
+	view     atomic.Pointer[View]
+	lifetime lifetime
 
 	// Feed is the state of the change stream.
 	Feed feed.Feed

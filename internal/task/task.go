@@ -36,6 +36,8 @@ func HasRemovedFile(work Task) bool {
 		return true
 	case *SaveSnapshot:
 		return work.Err != nil
+	case *WriteChunk:
+		return work.Err != nil && work.Sink != nil
 	}
 	return false
 }

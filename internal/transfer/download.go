@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -42,7 +43,10 @@ type download struct {
 	replica  *raft.Replica
 	snapshot wire.Snapshot
 	source   *source
+	stream   *incomingStream // nil if the source has the snapshot in a file
 	isQueued bool
+	// isUrgent is that of the latest offer.
+	isUrgent bool
 	slots    int // zero unless it is running
 
 	// chunks covers the payload from writeOffset to requestOffset. missingCount of them have not arrived.
@@ -57,13 +61,14 @@ type download struct {
 	// overtakenSequence is source.answeredSequence at the previous call of repeatLostRequests.
 	overtakenSequence uint64
 
-	write  *task.WriteChunk // in flight, or nil
-	writer *snapshot.Writer
+	write                     *task.WriteChunk // in flight, or nil
+	writer                    *snapshot.Writer
+	startedAt, writeStartedAt time.Duration
 }
 
 func (d *download) hasPayloadOf(offered *wire.Snapshot) bool {
 	own := &d.snapshot
-	return own.Position == offered.Position && own.Size == offered.Size && own.Checksum == offered.Checksum
+	return !offered.IsCheckpoint && own.Position == offered.Position && own.Size == offered.Size && own.Checksum == offered.Checksum
 }
 
 func (d *download) getBufferedBytes() int { return int(d.requestOffset - d.writeOffset) }
@@ -71,6 +76,9 @@ func (d *download) getBufferedBytes() int { return int(d.requestOffset - d.write
 // canRequest reports whether a chunk remains, and the window has space. One chunk is always allowed, so that a download
 // without answers cannot block the others from its source.
 func (d *download) canRequest() bool {
+	if d.stream != nil && d.stream.sink == nil {
+		return false
+	}
 	hasBegun := len(d.chunks) > 0 || d.write != nil // an empty payload takes one chunk
 	return (d.requestOffset < d.snapshot.Size || !hasBegun) &&
 		(d.missingCount == 0 || d.source.inflightBytes < d.source.window.sizeBytes)
@@ -99,9 +107,19 @@ func (d *download) requestNextChunk(now time.Duration, maxBytes int) {
 func (d *download) sendRequest(c *chunk) {
 	d.source.sequence++
 	c.lastSequence = d.source.sequence
-	raft.SendTo(d.replica, d.source.link, 0, wire.LaneControl, wire.ChunkRequest{
-		Index: d.snapshot.Position.Index, Offset: c.offset, MaxBytes: uint64(c.sizeBytes),
-	})
+	request := wire.ChunkRequest{Index: d.getKey(), Offset: c.offset, MaxBytes: uint64(c.sizeBytes)}
+	if d.stream != nil {
+		request.ReleasedOffset = d.writeOffset
+	}
+	raft.SendTo(d.replica, d.source.link, 0, wire.LaneControl, request)
+}
+
+// getKey returns the Index of the download's requests and chunks.
+func (d *download) getKey() uint64 {
+	if d.stream != nil {
+		return d.stream.request.Key
+	}
+	return d.snapshot.Position.Index
 }
 
 // findMissingChunk returns the chunk at offset, or nil if there is none or it has arrived.
@@ -121,6 +139,9 @@ func (d *download) storeChunk(now time.Duration, c *chunk, data []byte) {
 	d.missingCount--
 	d.waitingSince = now
 	d.otherOfferAt = 0
+	if d.stream != nil {
+		d.stream.heardAt = now
+	}
 	p := d.source
 	p.inflightBytes -= c.sizeBytes
 	p.answeredSequence = max(p.answeredSequence, c.firstSequence)
@@ -134,14 +155,25 @@ func (d *download) storeChunk(now time.Duration, c *chunk, data []byte) {
 	}
 }
 
+// isWritable reports whether c has arrived. The last bytes of a stream also wait for its source to release them.
+func (d *download) isWritable(c *chunk) bool {
+	return c.hasArrived && (d.stream == nil || d.stream.isComplete || c.offset+uint64(c.sizeBytes) < d.snapshot.Size)
+}
+
 // takeWrite returns the write of the leading chunks that have arrived, up to about maxBytes, or nil.
 func (d *download) takeWrite(maxBytes int) *task.WriteChunk {
-	if d.write != nil || len(d.chunks) == 0 || !d.chunks[0].hasArrived {
+	if d.write != nil || len(d.chunks) == 0 || !d.isWritable(&d.chunks[0]) {
 		return nil
 	}
 	d.write = &task.WriteChunk{Group: d.group, Snapshot: d.snapshot, Writer: d.writer}
+	if d.isUrgent {
+		d.write.Priority = iobudget.Urgent
+	}
+	if d.stream != nil {
+		d.write.Sink = d.stream.sink
+	}
 	endOffset := d.writeOffset + uint64(maxBytes)
-	for i := 0; i < len(d.chunks) && d.chunks[i].hasArrived && d.writeOffset < endOffset; i++ {
+	for i := 0; i < len(d.chunks) && d.isWritable(&d.chunks[i]) && d.writeOffset < endOffset; i++ {
 		d.write.Parts = append(d.write.Parts, d.chunks[i].data)
 		d.writeOffset += uint64(d.chunks[i].sizeBytes)
 	}

@@ -28,6 +28,9 @@ type Receiver struct {
 	// bufferBytes bounds the chunks of the large snapshots between their request and their write.
 	bufferBytes int
 	startTask   func(task.Task)
+	// AdmitWrite, if set, precedes each write into a file, whose payload has at least snapshotBytes. If it reports false, the
+	// transfer is abandoned.
+	AdmitWrite func(work *task.WriteChunk, snapshotBytes uint64) bool
 
 	transfers map[wire.GroupID]*download
 	sources   map[*raft.Link]*source
@@ -42,21 +45,24 @@ type Receiver struct {
 func NewReceiver(environment *raft.Environment, chunkBytes int, startTask func(task.Task)) *Receiver {
 	return &Receiver{
 		environment: environment, chunkBytes: chunkBytes, startTask: startTask,
-		bufferBytes: max(environment.Limits.MemoryBytes/8, 2*chunkBytes),
+		bufferBytes: getBufferBytes(environment, chunkBytes),
 		transfers:   map[wire.GroupID]*download{}, sources: map[*raft.Link]*source{},
+	}
+}
+
+func getBufferBytes(environment *raft.Environment, chunkBytes int) int {
+	return max(environment.Limits.MemoryBytes/8, 2*chunkBytes)
+}
+
+// SetUrgent records whether the transfer of group, if it has one, restores a quorum.
+func (r *Receiver) SetUrgent(group wire.GroupID, isUrgent bool) {
+	if d := r.transfers[group]; d != nil && d.isUrgent != isUrgent {
+		d.isUrgent, r.hasChange = isUrgent, true
 	}
 }
 
 // IsReceiving reports whether group has a transfer that is queued, running or suspended.
 func (r *Receiver) IsReceiving(group wire.GroupID) bool { return r.transfers[group] != nil }
-
-// CountUnwrittenBytes returns the disk space that the transfers have yet to take.
-func (r *Receiver) CountUnwrittenBytes() (byteCount int64) {
-	for _, d := range r.transfers {
-		byteCount += int64(d.snapshot.Size - d.writeOffset)
-	}
-	return byteCount
-}
 
 // CountWork returns a number that is zero if and only if no transfer, slot or part of a window is in use.
 func (r *Receiver) CountWork() int {
@@ -85,7 +91,10 @@ func (r *Receiver) MergeOffer(group wire.GroupID, offered *wire.Snapshot, from *
 	timeout := sourceSwitchTimeout.ToDuration(e.ElectionTimeout) + 2*d.source.window.latestRoundTrip
 	hasFailed := d.source.link.Down || d.otherOfferAt != 0 && e.Now-d.otherOfferAt >= timeout
 	switch {
-	case d.write != nil:
+	case d.stream != nil && d.slots == 0:
+		r.Abandon(group)
+		return false
+	case d.stream != nil || d.write != nil:
 	case d.slots == 0 && d.writer == nil:
 		d.snapshot = *offered
 		d.source = r.getSource(from)
@@ -127,20 +136,32 @@ func (r *Receiver) StartQueued() {
 	r.requestChunks()
 }
 
+func (r *Receiver) countRequiredSlots(d *download) int {
+	if d.stream != nil && d.stream.isLarge || d.stream == nil && d.snapshot.Size > uint64(r.chunkBytes) {
+		return largeReceiveSlots
+	}
+	return 1
+}
+
+// hasSlotsFor lets an urgent transfer exceed receiveSlots, so that it waits only for other urgent ones.
+func (r *Receiver) hasSlotsFor(d *download, slots int) bool {
+	return r.usedSlots+slots <= receiveSlots || d.isUrgent && r.usedSlots+slots <= receiveSlots+largeReceiveSlots
+}
+
 // startDownload reports false if too few slots are free.
 func (r *Receiver) startDownload(d *download) bool {
 	e := r.environment
-	slots := 1
-	if d.snapshot.Size > uint64(r.chunkBytes) {
-		slots = largeReceiveSlots
-	}
-	if r.usedSlots+slots > receiveSlots {
+	slots := r.countRequiredSlots(d)
+	if !r.hasSlotsFor(d, slots) {
 		return false
 	}
 	r.usedSlots += slots
 	r.running = append(r.running, d)
 	d.slots = slots
-	d.isQueued = false
+	d.isQueued, d.startedAt = false, e.Now
+	if d.stream != nil {
+		r.openStream(d)
+	}
 	if d.writer == nil {
 		d.snapshot.File = e.DrawID()
 	}
@@ -185,12 +206,16 @@ func (r *Receiver) hasBufferFor(d *download) bool {
 }
 
 // Maintain repeats the lost requests of group, suspends its transfer if that gets no answer, and abandons it once it is
-// obsolete. Calls should be a heartbeat interval apart.
-func (r *Receiver) Maintain(group wire.GroupID) {
+// obsolete. Calls should be a heartbeat interval apart. It reports whether it has ended a stream that has stalled.
+func (r *Receiver) Maintain(group wire.GroupID) (hasStalled bool) {
 	e := r.environment
 	d := r.transfers[group]
-	if d == nil || d.write != nil && d.write.IsLast {
-		return
+	if d == nil {
+		return false
+	}
+	r.announceFetch(d)
+	if d.write != nil && d.write.IsLast && (d.stream == nil || !r.isSinkBlocked(d)) {
+		return false
 	}
 	silence := e.Now - d.waitingSince
 	allowance := 2 * cmp.Or(d.source.window.latestRoundTrip, defaultRoundTrip.ToDuration(e.ElectionTimeout))
@@ -200,13 +225,32 @@ func (r *Receiver) Maintain(group wire.GroupID) {
 	switch {
 	case isObsolete || d.replica.IsForeignSnapshot(&d.snapshot) || isSuspended && !isResumable:
 		r.Abandon(group)
+	case d.stream != nil && d.slots != 0 && !r.maintainStream(d, allowance):
+		r.Abandon(group)
+		return true
 	case d.missingCount == 0:
-	case d.write == nil && (d.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
+	case d.stream == nil && d.write == nil && (d.source.link.Down || silence >= suspensionTimeout.ToDuration(e.ElectionTimeout)+allowance):
 		r.suspendDownload(d)
 	default:
 		d.repeatLostRequests()
 		if e.Now-max(d.waitingSince, d.probedAt, d.source.answeredAt) >= 2*e.GetHeartbeatInterval()+allowance {
 			d.sendProbe(e.Now)
+		}
+	}
+	return false
+}
+
+// announceFetch asks the members to keep the log after the snapshot of a running transfer.
+func (r *Receiver) announceFetch(d *download) {
+	e := r.environment
+	if d.slots == 0 || d.stream != nil && d.stream.sink == nil || !e.IsProtocol6Finalized ||
+		e.Now-d.startedAt < noticeDelay.ToDuration(e.ElectionTimeout) {
+		return
+	}
+	notice := wire.FetchNotice{Index: d.snapshot.Position.Index, ByteCount: d.estimateSize()}
+	for _, host := range d.snapshot.Membership.ListHosts() {
+		if host != e.Host {
+			raft.SendTo(d.replica, e.GetLink(host), 0, wire.LaneControl, notice)
 		}
 	}
 }
@@ -228,6 +272,7 @@ func (r *Receiver) Abandon(group wire.GroupID) {
 		return
 	}
 	delete(r.transfers, group)
+	d.closeStream()
 	r.suspendDownload(d)
 	if d.write == nil && d.writer != nil {
 		r.startTask(&task.DiscardSnapshot{Group: group, Writer: d.writer})
@@ -237,7 +282,7 @@ func (r *Receiver) Abandon(group wire.GroupID) {
 // HandleChunk takes m, if it is a chunk that the transfer of group waits for.
 func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk) {
 	d := r.transfers[group]
-	if d == nil || from != d.source.link || m.Index != d.snapshot.Position.Index {
+	if d == nil || from != d.source.link || m.Index != d.getKey() {
 		return
 	}
 	switch c := d.findMissingChunk(m.Offset); {
@@ -252,6 +297,12 @@ func (r *Receiver) HandleChunk(group wire.GroupID, from *raft.Link, m wire.Chunk
 
 func (r *Receiver) advanceDownload(d *download) {
 	if work := d.takeWrite(r.chunkBytes); work != nil {
+		if isFile := work.Sink == nil || work.Sink.Stage == nil; isFile && r.AdmitWrite != nil && !r.AdmitWrite(work, d.estimateSize()) {
+			d.write = nil
+			r.Abandon(d.group)
+			return
+		}
+		d.writeStartedAt = r.environment.Now
 		r.startTask(work)
 	}
 	r.requestChunks()

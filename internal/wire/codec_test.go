@@ -31,6 +31,7 @@ var codecs = []codec{
 	newCodec(DecodeTransferRequest), newCodec(DecodeIdentity), newCodec(DecodeMemberQueryResponse), newCodec(DecodeAppend),
 	newCodec(DecodeAppendResponse), newCodec(DecodeAppendRejection), newCodec(DecodeHeartbeat),
 	newCodec(DecodeHeartbeatResponse), newCodec(DecodeCommitNotice), newCodec(DecodeSnapshotOffer),
+	newCodec(DecodeStreamRequest), newCodec(DecodeStreamDescription), newCodec(DecodeFetchNotice),
 	newCodec(DecodeChunkRequest), newCodec(DecodeChunk), newCodec(DecodeForward), newCodec(DecodeForwardRejection),
 	newCodec(DecodeReadRequest), newCodec(DecodeReadResponse),
 	newCodec(DecodeRedundancyRequest), newCodec(DecodeRedundancyResponse),

@@ -70,7 +70,8 @@ func (c *FieldCodec) takeField(tag FieldTag) []byte {
 		return nil
 	}
 	value := c.unvisited[i].value
-	c.unvisited = slices.Delete(c.unvisited, i, i+1)
+	// A repetition must not be preserved as an unknown field.
+	c.unvisited = slices.DeleteFunc(c.unvisited, func(field taggedField) bool { return field.tag == tag })
 	return value
 }
 

@@ -98,6 +98,8 @@ func TestMessagesSkipIgnorableFieldsAndRefuseRequiredFields(t *testing.T) {
 		if body, isBody := reflect.Zero(reflect.TypeOf(c.generate(random))).Interface().(Body); isBody {
 			if body.Kind() == KindSnapshotOffer {
 				body = SnapshotOffer{Snapshot: Snapshot{Membership: &Membership{}}}
+			} else if body.Kind() == KindStreamDescription {
+				body = StreamDescription{Snapshot: Snapshot{Membership: &Membership{}}}
 			}
 			expectUnknownFieldRules(t, body, -1, func(d *Decoder) (handled encodable) {
 				decodeBody := func(d *Decoder) Body { decoded, _ := c.decode(d).(Body); return decoded }

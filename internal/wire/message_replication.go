@@ -237,32 +237,46 @@ func DecodeCommitNotice(d *Decoder) CommitNotice {
 	return CommitNotice{Commit: d.ReadUvarint(), Starts: decodeTermStarts(d)}
 }
 
-// SnapshotOffer tells a follower to fetch a snapshot with ChunkRequest messages.
+// SnapshotOffer tells a follower to fetch a snapshot with ChunkRequest messages. If Snapshot is a checkpoint, the follower
+// first opens a stream, with a StreamRequest to the leader or to one of Sources.
 type SnapshotOffer struct {
 	Snapshot Snapshot
 	Starts   []TermStart
+	// Sources lists the followers that have caught up, and RepairIndex is the one that the offer answers. Only the offer of a
+	// checkpoint has them.
+	Sources     []HostID
+	RepairIndex uint64
+	// IsUrgent says that the group commits nothing until a follower has caught up.
+	IsUrgent bool
 }
+
+// GetLeastIndex returns the least index of the snapshot that the follower will get.
+func (m SnapshotOffer) GetLeastIndex() uint64 { return max(m.Snapshot.Position.Index, m.RepairIndex) }
 
 // Kind implements Body.
 func (SnapshotOffer) Kind() MessageKind { return KindSnapshotOffer }
 
 // AppendTo implements Body.
 func (m SnapshotOffer) AppendTo(buffer []byte) []byte {
-	return appendTermStarts(m.Snapshot.AppendTo(buffer), m.Starts)
+	fields := NewFieldEncoder(appendTermStarts(m.Snapshot.AppendTo(buffer), m.Starts))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeSnapshotOffer reads the body of a KindSnapshotOffer message.
 func DecodeSnapshotOffer(d *Decoder) SnapshotOffer {
 	m := SnapshotOffer{Snapshot: DecodeSnapshot(d), Starts: decodeTermStarts(d)}
-	d.SkipFields()
+	d.ReadFields(m.visitFields)
 	return m
 }
 
 // ChunkRequest asks for the part of a snapshot's payload that starts at Offset.
 type ChunkRequest struct {
-	Index    uint64 // of the snapshot
+	Index    uint64 // of the snapshot, or the key of a stream
 	Offset   uint64
 	MaxBytes uint64
+	// ReleasedOffset is the offset before which the receiver of a stream will request nothing again.
+	ReleasedOffset uint64
 }
 
 // Kind implements Body.
@@ -272,12 +286,16 @@ func (ChunkRequest) Kind() MessageKind { return KindChunkRequest }
 func (m ChunkRequest) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Index)
 	buffer = AppendUvarint(buffer, m.Offset)
-	return AppendUvarint(buffer, m.MaxBytes)
+	fields := NewFieldEncoder(AppendUvarint(buffer, m.MaxBytes))
+	m.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeChunkRequest reads the body of a KindChunkRequest message.
 func DecodeChunkRequest(d *Decoder) ChunkRequest {
-	return ChunkRequest{Index: d.ReadUvarint(), Offset: d.ReadUvarint(), MaxBytes: d.ReadUvarint()}
+	m := ChunkRequest{Index: d.ReadUvarint(), Offset: d.ReadUvarint(), MaxBytes: d.ReadUvarint()}
+	d.ReadFields(m.visitFields)
+	return m
 }
 
 // Chunk answers a ChunkRequest.

@@ -41,6 +41,17 @@ func (s *Snapshot) visitFields(c *FieldCodec) {
 	c.VisitBool(Ignorable(1), &s.IsConfirmed)
 	c.VisitBool(Required(2), &s.IsUnconfirmedCopy)
 	c.VisitBool(Ignorable(3), &s.FollowsDivergence)
+	VisitUvarint(c, Required(4), &s.StagedID)
+}
+
+func (m *SnapshotOffer) visitFields(c *FieldCodec) {
+	VisitList(c, Ignorable(1), &m.Sources)
+	VisitUvarint(c, Required(2), &m.RepairIndex)
+	c.VisitBool(Ignorable(3), &m.IsUrgent)
+}
+
+func (m *ChunkRequest) visitFields(c *FieldCodec) {
+	VisitUvarint(c, Required(1), &m.ReleasedOffset)
 }
 
 func (m *StateHash) visitFields(c *FieldCodec) {

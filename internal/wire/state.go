@@ -111,6 +111,8 @@ type Snapshot struct {
 
 	// IsCheckpoint says that the payload has only the sessions, and the state is in the state machine's database.
 	IsCheckpoint bool
+	// StagedID, if not zero, names the state of a checkpoint that the database has staged, and may have yet to commit.
+	StagedID uint64
 	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
 	TrailingCount uint64
 	Provenance

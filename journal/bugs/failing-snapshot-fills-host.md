@@ -24,8 +24,7 @@ so that follower cannot take over by a transfer. That now begins one headroom be
 Asking when the log exceeds the available space, or at twice the headroom. With `Snapshot` failing on all hosts, both made leadership
 transfers time out while space was left. `TestGroupThatCannotSaveSnapshotsServesWhileItHasSpace` shows that.
 
-## Open
+## Later
 
-If the state has grown since the follower's last snapshot by more than the space that is left, the offer is refused and the host
-stays full: `TestFollowerThatCannotSaveAGrownStateRecoversFromAFullDisk`. An earlier request would need a message that does not mark
-the follower as unhealthy. Dropping the log first would lose acknowledged entries in a crash.
+A state that had grown by more than the remaining space was still refused. The follower now [asks earlier](../space-ledger.md), with a message
+that does not mark it as unhealthy.

@@ -78,40 +78,44 @@ func checkSpaceDuringRestores(t *testing.T, temporaryBytes int64) {
 }
 
 func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
-	knownissue.ExpectFailure(t, "the host is still full", func(t *testing.T) {
-		const stateBytes = 4 << 20
-		o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
-		runCluster(t, o, func(t *testing.T, c *fixture) {
-			startGroup := func(host hostID, database *databaseMachine) {
-				_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{
-					ID: databaseGroup, InitialVoters: c.GetHostIDs(), StateMachine: database,
-				})
-				requireNoError(t, err)
-			}
-			for _, host := range c.GetHostIDs() {
-				startGroup(host, &databaseMachine{})
-			}
-			requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
-			_, err := c.GetGroup(1, databaseGroup).Propose(t.Context(), newPaddingCommand(stateBytes))
-			requireNoError(t, err)
-			time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
-			c.GetDisk(3).SetCapacity(128 << 20)
-			c.RestartHost(3)
-			time.Sleep(time.Minute) // the log frees its unused files
-			c.leaveAvailableSpace(stateBytes/2, 3)
-			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "DiskFull is set before the transfer")
-
-			var restoreCount atomic.Int32
-			database := &databaseMachine{}
-			database.setHook(stepRestore, func() error {
-				restoreCount.Add(1)
-				return syscall.ENOSPC
+	const stateBytes = 4 << 20
+	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		startGroup := func(host hostID, database *databaseMachine) {
+			_, err := c.GetHost(host).StartGroup(termraft.GroupConfig{
+				ID: databaseGroup, InitialVoters: c.GetHostIDs(), StateMachine: database,
 			})
-			startGroup(3, database)
-			c.WaitUntil("a restore has failed", func() bool { return restoreCount.Load() > 0 })
-			time.Sleep(time.Minute)
-			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "the host is still full after %d failed restores", restoreCount.Load())
+			requireNoError(t, err)
+		}
+		for _, host := range c.GetHostIDs() {
+			startGroup(host, &databaseMachine{})
+		}
+		requireNoError(t, c.GetHost(1).WaitReady(newTimeout(t, recoveryBound)))
+		_, err := c.GetGroup(1, databaseGroup).Propose(t.Context(), newPaddingCommand(stateBytes))
+		requireNoError(t, err)
+		time.Sleep(6 * electionTimeout) // for a checkpoint and a compaction
+		c.GetDisk(3).SetCapacity(128 << 20)
+		c.RestartHost(3)
+		time.Sleep(time.Minute) // the log frees its unused files
+		c.leaveAvailableSpace(stateBytes/2, 3)
+		expectTrue(t, !c.GetHost(3).Stats().DiskFull, "DiskFull is set before the transfer")
+
+		var restoreCount atomic.Int32
+		database := &databaseMachine{}
+		database.setHook(stepRestore, func() error {
+			restoreCount.Add(1)
+			return syscall.ENOSPC
 		})
+		startGroup(3, database)
+		for range 60 {
+			time.Sleep(time.Second)
+			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "the host is full after %d failed restores", restoreCount.Load())
+		}
+		c.expectLog("not fetching a snapshot", "host=3")
+		c.GetDisk(3).SetCapacity(140 << 20)
+		c.WaitUntil("a restore has failed", func() bool { return restoreCount.Load() > 0 })
+		time.Sleep(time.Minute)
+		expectTrue(t, !c.GetHost(3).Stats().DiskFull, "the host is still full after %d failed restores", restoreCount.Load())
 	})
 }
 
@@ -217,19 +221,20 @@ func TestSlowRestoreKeepsItsSpace(t *testing.T) {
 }
 
 func TestRetriesOfARestoreDoNotRefillTheVolume(t *testing.T) {
-	knownissue.ExpectFailure(t, "a retry has filled the volume", func(t *testing.T) {
-		runDuringRestore(t, 20<<20, func(c *fixture, _ io.Reader) error {
-			file, err := c.GetDisk(3).Create("/partial")
-			requireNoError(c.t, err)
-			requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, 7<<20), file.Close()))
-			time.Sleep(2 * time.Second) // the host measures its volume meanwhile
-			return errors.Join(syscall.ENOSPC, c.GetDisk(3).Remove("/partial"))
-		}, func(t *testing.T, c *fixture) {
-			time.Sleep(time.Minute)
-			for range 60 {
-				expectTrue(t, !c.GetHost(3).Stats().DiskFull, "a retry has filled the volume")
-				time.Sleep(time.Second)
-			}
-		})
+	runDuringRestore(t, 20<<20, func(c *fixture, _ io.Reader) error {
+		file, err := c.GetDisk(3).Create("/partial")
+		requireNoError(c.t, err)
+		requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, 7<<20), file.Close()))
+		time.Sleep(2 * time.Second) // the host measures its volume meanwhile
+		return errors.Join(syscall.ENOSPC, c.GetDisk(3).Remove("/partial"))
+	}, func(t *testing.T, c *fixture) {
+		time.Sleep(time.Minute)
+		for range 60 {
+			expectTrue(t, !c.GetHost(3).Stats().DiskFull, "a retry has filled the volume")
+			time.Sleep(time.Second)
+		}
+		requireNoError(t, c.GetDisk(3).Remove(foreignPath))
+		c.WaitUntil("the restore is repeated", func() bool { _, err := c.GetDisk(3).Stat("/partial"); return err == nil })
+		requireNoError(t, c.GetGroup(3, databaseGroup).Stop(t.Context()))
 	})
 }

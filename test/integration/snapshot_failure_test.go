@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // snapshotFault keeps the snapshots of m from completing until repair is called.
@@ -53,41 +52,37 @@ func TestFollowerThatCannotSaveSnapshotsLeavesSpaceToOtherGroups(t *testing.T) {
 
 func TestFollowerThatCannotSaveAGrownStateRecoversFromAFullDisk(t *testing.T) {
 	const failure = "host 3 stays full"
-	knownissue.ExpectFailure(t, failure, func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			c.GetDisk(3).SetCapacity(64 << 20)
-			c.setLeader(1)
-			c.leaveAvailableSpace(24<<20, 3)
-			c.GetStateMachine(3, 1).setHook(stepSnapshot, func() error { return errInjected })
-			c.Propose(1, newPaddingCommand(largeStateBytes))
-			for range 120 {
-				c.commit(1, 256<<10)
-				time.Sleep(time.Second / 4)
-			}
-			time.Sleep(30 * time.Second)
-			expectTrue(t, c.GetHost(3).Stats().DiskAvailableBytes > 1<<20, failure)
-		})
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.GetDisk(3).SetCapacity(64 << 20)
+		c.setLeader(1)
+		c.leaveAvailableSpace(24<<20, 3)
+		c.GetStateMachine(3, 1).setHook(stepSnapshot, func() error { return errInjected })
+		c.Propose(1, newPaddingCommand(largeStateBytes))
+		for range 120 {
+			c.commit(1, 256<<10)
+			time.Sleep(time.Second / 4)
+		}
+		time.Sleep(30 * time.Second)
+		expectTrue(t, c.GetHost(3).Stats().DiskAvailableBytes > 1<<20, failure)
 	})
 }
 
 func TestNonVoterThatCannotSaveASlightlyGrownStateRecoversFromAFullDisk(t *testing.T) {
 	const failure = "host 3 stays full"
-	knownissue.ExpectFailure(t, failure, func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			c.GetDisk(3).SetCapacity(64 << 20)
-			c.setLeader(1)
-			requireNoError(t, c.getReplica(1).AddNonVoter(t.Context(), 3))
-			c.waitForNonVoter(3)
-			c.leaveAvailableSpace(24<<20, 3)
-			c.GetStateMachine(3, 1).setHook(stepSnapshot, func() error { return errInjected })
-			c.Propose(1, newPaddingCommand(16))
-			for range 120 {
-				c.commit(1, 256<<10)
-				time.Sleep(time.Second / 4)
-			}
-			time.Sleep(30 * time.Second)
-			expectTrue(t, c.GetHost(3).Stats().DiskAvailableBytes > 1<<20, failure)
-		})
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.GetDisk(3).SetCapacity(64 << 20)
+		c.setLeader(1)
+		requireNoError(t, c.getReplica(1).AddNonVoter(t.Context(), 3))
+		c.waitForNonVoter(3)
+		c.leaveAvailableSpace(24<<20, 3)
+		c.GetStateMachine(3, 1).setHook(stepSnapshot, func() error { return errInjected })
+		c.Propose(1, newPaddingCommand(16))
+		for range 120 {
+			c.commit(1, 256<<10)
+			time.Sleep(time.Second / 4)
+		}
+		time.Sleep(30 * time.Second)
+		expectTrue(t, c.GetHost(3).Stats().DiskAvailableBytes > 1<<20, failure)
 	})
 }
 
