@@ -2,105 +2,39 @@ package pebblestore
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/lorimer-scheduling/termraft"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
-// ErrNotFound is the error of a Get for a key that has no value.
-var ErrNotFound = pebble.ErrNotFound
-
-// keySpace holds the database keys of one group. Its id is the key of its applied index. One more byte makes the prefix
-// of its values, the limit of those, which is also the start key of its chain, or the key of its label.
-type keySpace struct{ index, prefix, limit, label, end []byte }
-
-func newKeySpace(group termraft.GroupID) keySpace {
-	makeKey := func(suffix ...byte) []byte {
-		return append(binary.BigEndian.AppendUint64(nil, uint64(group)), suffix...)
-	}
-	return keySpace{index: makeKey(), prefix: makeKey(0), limit: makeKey(1), label: makeKey(2), end: makeKey(3)}
-}
-
-func (k *keySpace) makeRange(start, end []byte) (lower, upper []byte) {
-	if end == nil {
-		return slices.Concat(k.prefix, start), k.limit
-	}
-	return slices.Concat(k.prefix, start), slices.Concat(k.prefix, end)
-}
-
-// Reader reads the keys of one group. It is valid only during the call that it was passed to.
-type Reader struct {
-	keys *keySpace
-	// getSource lets a Batch build its index only once it is read.
-	getSource  func() (pebble.Reader, error)
-	checkError func(error) error
-}
-
-// Get returns a copy of key's value, which is never nil, or [ErrNotFound].
-func (r *Reader) Get(key []byte) ([]byte, error) {
-	source, err := r.getSource()
-	if err != nil {
-		return nil, err
-	}
-	value, err := readValue(source, slices.Concat(r.keys.prefix, key))
-	return value, r.checkError(err)
-}
-
-func readValue(source pebble.Reader, key []byte) ([]byte, error) {
-	value, closer, err := source.Get(key)
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(normalizeValue(value)), closer.Close()
-}
-
-// normalizeValue replaces nil. Whether Pebble returns that for an empty value depends on how and where it is stored,
-// which differs between replicas.
-func normalizeValue(value []byte) []byte {
-	if value == nil {
-		return []byte{}
-	}
-	return value
-}
-
-// Scan calls visit for the keys from start to before end, in ascending order, until it returns false. A nil end is no
-// bound. The key and the value are valid only during that call.
-func (r *Reader) Scan(start, end []byte, visit func(key, value []byte) bool) (err error) {
-	source, err := r.getSource()
-	if err != nil {
-		return err
-	}
-	var bounds pebble.IterOptions
-	bounds.LowerBound, bounds.UpperBound = r.keys.makeRange(start, end)
-	iterator, err := source.NewIter(&bounds)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(r.checkError(err), r.checkError(iterator.Close())) }()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		if err != nil || !visit(iterator.Key()[len(r.keys.prefix):], normalizeValue(value)) {
-			return err
-		}
-	}
-	return nil
-}
+// maxRetainedOffsets bounds the map that an idle store keeps after a large batch.
+const maxRetainedOffsets = 64
 
 // Batch collects changes of one group, which are stored atomically with its applied index. Its reads see them. It is
 // valid only during [Options].Apply, and copies the keys and the values that it gets.
 type Batch struct {
 	Reader
-	database  *pebble.DB
-	changes   *pebble.Batch
-	keyBuffer []byte
+	changes    *pebble.Batch
+	keyBuffer  []byte
+	hooks      []func()
+	entryStart batchPosition
+
+	// lastOffsets maps the hash of each key in the first scannedBytes of the records to the offset of its last one. That
+	// spares a Get the cost of Pebble's index. hasRangeDeletion describes the same records.
+	lastOffsets      map[uint64]int
+	scannedBytes     int
+	hasRangeDeletion bool
+}
+
+type batchPosition struct {
+	byteCount, hookCount int
+	recordCount          uint32
 }
 
 func (b *Batch) makeKey(key []byte) []byte {
-	b.keyBuffer = append(append(b.keyBuffer[:0], b.keys.prefix...), key...)
+	b.keyBuffer = append(append(b.keyBuffer[:0], b.group.keys.prefix...), key...)
 	return b.keyBuffer
 }
 
@@ -115,16 +49,96 @@ func (b *Batch) Delete(key []byte) error { return b.changes.Delete(b.makeKey(key
 
 // DeleteRange removes the keys from start to before end. A nil end is no bound.
 func (b *Batch) DeleteRange(start, end []byte) error {
-	lower, upper := b.keys.makeRange(start, end)
+	lower, upper := b.group.keys.makeRange(start, end)
 	return b.changes.DeleteRange(lower, upper, nil)
 }
 
-// ensureIndexed spares a batch that is only written the cost of an index.
-func (b *Batch) ensureIndexed() (pebble.Reader, error) {
+// RunAfterStore calls hook once the batch is stored, so that the reads of its [Store] see it, and before its proposals
+// return. Hooks run in order on the goroutine of Apply. They do not run for a batch that fails or for a snapshot, and run
+// again for the entries that a restart repeats.
+func (b *Batch) RunAfterStore(hook func()) { b.hooks = append(b.hooks, hook) }
+
+// RollBackEntry discards the changes and the hooks of the current call of Apply, and keeps those of earlier entries. It
+// cannot withdraw an event, so call [termraft.Entry.EmitEvent] last. Its cost grows with the size of the batch.
+func (b *Batch) RollBackEntry() error {
+	b.hooks = slices.Delete(b.hooks, b.entryStart.hookCount, len(b.hooks))
+	if b.changes.Count() == b.entryStart.recordCount {
+		return nil
+	}
+	encoded := bytes.Clone(b.changes.Repr()[:b.entryStart.byteCount])
+	batchrepr.SetCount(encoded, b.entryStart.recordCount)
+	b.resetChanges() // a Scan may still read the old batch, so that is not closed
+	return b.changes.SetRepr(encoded)
+}
+
+func (b *Batch) resetChanges() {
+	b.changes, b.scannedBytes, b.hasRangeDeletion = b.group.database.pebble.NewBatch(), 0, false
+	if len(b.lastOffsets) > maxRetainedOffsets {
+		b.lastOffsets = nil
+	}
+	clear(b.lastOffsets)
+}
+
+func (b *Batch) startEntry() {
+	b.entryStart = batchPosition{byteCount: b.changes.Len(), hookCount: len(b.hooks), recordCount: b.changes.Count()}
+}
+
+// getValue implements readSource.
+func (b *Batch) getValue(key []byte) ([]byte, error) {
+	if b.changes.Empty() {
+		return b.group.readStoredValue(key)
+	}
+	if err := b.scanRecords(); err != nil {
+		return nil, err
+	}
+	fullKey := b.makeKey(key)
+	offset, isChanged := b.lastOffsets[b.group.database.values.hashKey(fullKey)]
+	switch {
+	case b.hasRangeDeletion || b.group.database.hasCustomComparer:
+	case !isChanged:
+		return b.group.readStoredValue(key)
+	default:
+		record := b.changes.Reader()[offset:]
+		if kind, lastKey, value, _, _ := record.Next(); kind == pebble.InternalKeyKindSet && bytes.Equal(lastKey, fullKey) {
+			return bytes.Clone(normalizeValue(value)), nil
+		}
+	}
+	if err := b.ensureIndexed(); err != nil {
+		return nil, err
+	}
+	return readValue(b.changes, fullKey)
+}
+
+// scanRecords extends lastOffsets to the end of the batch.
+func (b *Batch) scanRecords() error {
+	if b.lastOffsets == nil {
+		b.lastOffsets = map[uint64]int{}
+	}
+	records := b.changes.Reader()
+	for unscanned := records[b.scannedBytes:]; ; b.scannedBytes = len(records) - len(unscanned) {
+		kind, key, _, hasRecord, err := unscanned.Next()
+		if !hasRecord {
+			return err
+		}
+		b.hasRangeDeletion = b.hasRangeDeletion || kind == pebble.InternalKeyKindRangeDelete
+		b.lastOffsets[b.group.database.values.hashKey(key)] = b.scannedBytes
+	}
+}
+
+// newIterator implements readSource.
+func (b *Batch) newIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error) {
+	if err := b.ensureIndexed(); err != nil {
+		return nil, err
+	}
+	return b.changes.NewIter(bounds)
+}
+
+// ensureIndexed spares a batch that is not scanned the cost of an index.
+func (b *Batch) ensureIndexed() error {
 	if b.changes.Indexed() {
-		return b.changes, nil
+		return nil
 	}
 	unindexed := b.changes
-	b.changes = b.database.NewIndexedBatch()
-	return b.changes, errors.Join(b.changes.Apply(unindexed, nil), unindexed.Close())
+	b.changes = b.group.database.pebble.NewIndexedBatch()
+	return errors.Join(b.changes.Apply(unindexed, nil), unindexed.Close())
 }

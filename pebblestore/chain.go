@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,38 +22,34 @@ import (
 
 var errMissingBatch = errors.New("a batch is missing, although a later one is stored")
 
-// chains holds the serial number of the last marker of each group that has one.
-type chains struct {
-	mutex   sync.Mutex
-	serials map[termraft.GroupID]uint64
+// chain holds the serial number of a group's last marker, if it has one.
+type chain struct {
+	serial    uint64
+	hasMarker bool
 }
 
 func (k *keySpace) makeMarker(serial uint64) []byte {
 	return binary.BigEndian.AppendUint64(slices.Clip(k.limit), serial)
 }
 
-// extendChain makes changes the next batch of group.
-func (c *chains) extendChain(changes *pebble.Batch, group termraft.GroupID, keys *keySpace, value []byte) (err error) {
-	c.mutex.Lock()
-	serial, hasMarker := c.serials[group]
-	if !hasMarker {
-		serial = rand.Uint64() // if the deletion of an earlier chain is lost, its marker must stay beside the new one
-	}
-	c.serials[group] = serial + 1
-	c.mutex.Unlock()
-	if hasMarker {
-		err = changes.SingleDelete(keys.makeMarker(serial), nil) // a flush drops it together with the marker
-	} else {
-		err = changes.Set(keys.limit, nil, nil)
-	}
-	return errors.Join(err, changes.Set(keys.makeMarker(serial+1), value, nil))
+func encodeMarker(appliedIndex uint64, historyTag string) []byte {
+	return append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(historyTag)), appliedIndex), historyTag...)
 }
 
-func (c *chains) forgetChain(group termraft.GroupID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.serials, group)
+// appendBatch makes changes the next batch of the chain.
+func (c *chain) appendBatch(changes *pebble.Batch, keys *keySpace, value []byte) (err error) {
+	if c.hasMarker {
+		err = changes.SingleDelete(keys.makeMarker(c.serial), nil) // a flush drops it together with the marker
+	} else {
+		*c = startChain()
+		err = changes.Set(keys.limit, nil, nil)
+	}
+	c.serial++
+	return errors.Join(err, changes.Set(keys.makeMarker(c.serial), value, nil))
 }
+
+// startChain draws the serial number: if the deletion of an earlier chain is lost, its marker must stay beside the new one.
+func startChain() chain { return chain{serial: rand.Uint64(), hasMarker: true} }
 
 // marker is the last marker of a chain. Its value is nil if the group has no chain.
 type marker struct {
@@ -107,7 +102,7 @@ func (d *Database) adoptGroups(groups []termraft.GroupID) error {
 		if err != nil {
 			return err
 		}
-		store.batch.changes = d.pebble.NewBatch()
+		store.batch.resetChanges()
 		if err := store.commitBatch(index); err != nil {
 			return err
 		}

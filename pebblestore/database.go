@@ -24,8 +24,8 @@ type Options struct {
 	// halts the replica, so return a command's refusal as its value. entry.Data is valid only during the call, and must
 	// not be modified. Different groups call it concurrently.
 	Apply func(batch *Batch, entry termraft.Entry) (value any, err error)
-	// CacheBytes is the size of the block cache, beyond what the memtables take of it. The default is an eighth of the memory
-	// that the machine, the cgroup and GOMEMLIMIT allow, and at least [DefaultCacheBytes].
+	// CacheBytes is divided equally between a cache of values and Pebble's block cache. The default is an eighth of the
+	// memory that the machine, the cgroup and GOMEMLIMIT allow, and at least [DefaultCacheBytes].
 	CacheBytes int64
 	// Configure, if set, may change Pebble's options, such as the filesystem or the merge operator.
 	Configure func(*pebble.Options)
@@ -41,8 +41,15 @@ type Database struct {
 	options   Options
 	directory directory
 	reserve   reserve
-	chains    chains
 	reclaimer reclaimer
+
+	groupMutex sync.Mutex
+	groups     map[termraft.GroupID]*groupState
+
+	values         *valueCache
+	lastCacheEpoch atomic.Uint64
+	// hasCustomComparer says that different bytes may be one key, which rules out a lookup by hash.
+	hasCustomComparer bool
 
 	appendedFiles appendedFiles
 	tableFiles    tableFiles
@@ -58,15 +65,22 @@ func Open(directory string, options Options) (*Database, error) {
 	if options.Apply == nil {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
-	d := &Database{options: options}
+	d := &Database{options: options, groups: map[termraft.GroupID]*groupState{}}
 	d.reclaimer.database = d
-	settings := d.newSettings()
+	settings, cacheBytes := d.newSettings()
+	if d.hasCustomComparer = settings.Comparer.Name != pebble.DefaultComparer.Name; d.hasCustomComparer {
+		cacheBytes = 0
+	}
+	var err error
+	if d.values, err = newValueCache(cacheBytes); err != nil {
+		return nil, fmt.Errorf("pebblestore: %w", err)
+	}
 	unflushedBytes := int64(settings.MemTableStopWritesThreshold) * int64(settings.MemTableSize)
 	// One more file is for the manifest and the start of a new log.
 	d.reserve = reserve{targetFileCount: int(unflushedBytes/reserveFileBytes) + 1, semaphore: make(chan struct{}, 1)}
 	if err := d.openPebble(directory, settings); err != nil {
 		d.tableFiles.stopTracking()
-		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, err)
+		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, errors.Join(err, d.values.releaseMemory()))
 	}
 	d.isOpen.Store(true)
 	return d, nil
@@ -90,7 +104,9 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	if err != nil {
 		return err
 	}
-	d.chains.serials = found.serials
+	for group, serial := range found.serials {
+		d.getGroup(group).chain = chain{serial: serial, hasMarker: true}
+	}
 	if !settings.ReadOnly {
 		if err := d.tableFiles.startTracking(); err != nil {
 			return err
@@ -103,14 +119,16 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		slog.Warn("the options file has no checksum until the next start", "directory", path, "error", err)
 	}
 	if err := errors.Join(d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
-		return errors.Join(err, d.Close())
+		return errors.Join(err, d.closePebble())
 	}
 	d.reserve.refillFiles()
 	return nil
 }
 
 // Close must follow a successful [termraft.Host.Close].
-func (d *Database) Close() error {
+func (d *Database) Close() error { return errors.Join(d.closePebble(), d.values.releaseMemory()) }
+
+func (d *Database) closePebble() error {
 	if failure := d.failure.Load(); failure != nil {
 		return *failure // Pebble's Close would wait for the lock that the failed write has kept
 	}

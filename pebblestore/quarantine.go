@@ -163,7 +163,7 @@ func findLastUnreadableID(source pebble.Reader, first termraft.GroupID) termraft
 func (s *Store) copyGroup(source *pebble.DB) error {
 	err := s.copyState(source)
 	if isDamage(err) {
-		slog.Error("a group of the quarantined database is damaged", "group", s.group, "error", err)
+		slog.Error("a group of the quarantined database is damaged", "group", s.id, "error", err)
 		s.deleteKeys()
 	} else if err != nil {
 		return err
@@ -181,14 +181,15 @@ func (s *Store) copyGroup(source *pebble.DB) error {
 }
 
 func (s *Store) copyState(source *pebble.DB) error {
-	last, chainErr := verifyChain(source, &s.keys)
-	index, indexErr := readAppliedIndex(source, &s.keys)
-	if err := errors.Join(chainErr, indexErr); err != nil {
+	last, err := verifyChain(source, &s.keys)
+	if err != nil {
 		return err
 	}
-	s.SetHistoryTag(last.getTag(index))
-	state := view{Snapshot: source.NewSnapshot(), reader: s.newReader(source), appliedIndex: index}
-	state.reader.checkError = func(err error) error { return err }
+	state, err := s.openView(source)
+	if err != nil {
+		return err
+	}
+	s.SetHistoryTag(last.getTag(state.appliedIndex))
 	reader, writer := io.Pipe()
 	readResult := make(chan error)
 	go func() {

@@ -68,23 +68,21 @@ func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 
 // See journal/bugs/deletion-beside-an-open-view.md.
 func TestDeletionBesideAnOpenViewFreesItsSpace(t *testing.T) {
-	knownissue.ExpectFailure(t, "a minute after the end of the view", func(t *testing.T) {
-		runInBubble(t, func(t *testing.T) {
-			const maxTableBytes = 1 << 20
-			runSession(t, pebblevfs.NewMem(), func(database *pebblestore.Database) {
-				store, other := database.NewStore(1), database.NewStore(2)
-				appendValues(t, other, 3, 10)
-				appendValues(t, store, 64, 64<<10)
-				require.NoError(t, other.View(func(*pebblestore.Reader) error {
-					store.NewGroupConfig().OnDeleted()
-					time.Sleep(8 * time.Second)
-					return nil
-				}))
-				time.Sleep(time.Minute)
-				if tableBytes := countTableBytes(database); tableBytes > maxTableBytes {
-					t.Errorf("the tables take %d bytes a minute after the end of the view, expected at most %d", tableBytes, maxTableBytes)
-				}
-			})
+	runInBubble(t, func(t *testing.T) {
+		const maxTableBytes = 1 << 20
+		runSession(t, pebblevfs.NewMem(), func(database *pebblestore.Database) {
+			store, other := database.NewStore(1), database.NewStore(2)
+			appendValues(t, other, 3, 10)
+			appendValues(t, store, 64, 64<<10)
+			require.NoError(t, other.View(func(*pebblestore.Reader) error {
+				store.NewGroupConfig().OnDeleted()
+				time.Sleep(8 * time.Second)
+				return nil
+			}))
+			time.Sleep(time.Minute)
+			if tableBytes := countTableBytes(database); tableBytes > maxTableBytes {
+				t.Errorf("the tables take %d bytes a minute after the end of the view, expected at most %d", tableBytes, maxTableBytes)
+			}
 		})
 	})
 }

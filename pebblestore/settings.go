@@ -30,11 +30,11 @@ var valueSeparation = pebble.ValueSeparationPolicy{
 	Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.25,
 }
 
-// newSettings returns Pebble's options, which are complete but for the filesystem's wrappers.
-func (d *Database) newSettings() *pebble.Options {
+// newSettings returns Pebble's options, which are complete but for the filesystem's wrappers, and the size of the cache of values.
+func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	memoryBytes := readMemoryLimit(os.DirFS("/"))
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
-	settings := &pebble.Options{
+	settings = &pebble.Options{
 		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
 		MemTableSize:               minMemtableBytes,
 		MaxOpenFiles:               int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
@@ -50,10 +50,11 @@ func (d *Database) newSettings() *pebble.Options {
 	}
 	settings.EnsureDefaults()
 	settings.EventListener = d.watchEvents(*settings.EventListener)
+	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes)) / 2
 	if settings.Cache == nil {
 		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
 		memtableBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
-		settings.CacheSize = memtableBytes + cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes))
+		settings.CacheSize = memtableBytes + cacheBytes
 	}
-	return settings
+	return settings, cacheBytes
 }

@@ -28,20 +28,23 @@ const chunkBytes = 8 << 10
 const discardTimeout = 10 * time.Second
 
 type view struct {
-	*pebble.Snapshot // the host closes it
-	reader           *Reader
-	appliedIndex     uint64
+	reader       *Reader
+	release      func() error
+	appliedIndex uint64
 }
 
 // Snapshot implements [termraft.StateMachine].
-func (s *Store) Snapshot() (io.WriterTo, error) {
-	index, err := readAppliedIndex(s.database.pebble, &s.keys)
-	if err != nil {
-		return nil, err
+func (s *Store) Snapshot() (io.WriterTo, error) { return s.openView(s.database.pebble) }
+
+func (g *groupState) openView(source *pebble.DB) (v view, err error) {
+	if v.appliedIndex, err = readAppliedIndex(source, &g.keys); err == nil {
+		v.reader, v.release, err = g.pinState(source)
 	}
-	snapshot := s.database.pebble.NewSnapshot()
-	return view{Snapshot: snapshot, reader: s.newReader(snapshot), appliedIndex: index}, nil
+	return v, err
 }
+
+// Close implements io.Closer. The host calls it.
+func (v view) Close() error { return v.release() }
 
 // WriteTo implements io.WriterTo.
 func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
@@ -100,13 +103,13 @@ func (s *Store) Restore(input io.Reader) error {
 		if err := s.commitBatch(partialIndex); err != nil {
 			return err
 		}
-		s.batch.changes = s.database.pebble.NewBatch()
+		s.batch.resetChanges()
 	}
 }
 
 // startClearingBatch starts a batch that deletes all values of the group.
 func (s *Store) startClearingBatch() error {
-	s.batch.changes = s.database.pebble.NewBatch()
+	s.batch.resetChanges()
 	return s.batch.DeleteRange(nil, nil)
 }
 

@@ -16,10 +16,8 @@ var ErrUnavailable = errors.New("pebblestore: the replica is being restored, or 
 
 // Store is the state machine of one run of one group.
 type Store struct {
-	database *Database
-	group    termraft.GroupID
-	keys     keySpace
-	batch    Batch
+	*groupState
+	batch Batch
 	// historyTag goes into the markers of the next batches.
 	historyTag string
 
@@ -36,8 +34,8 @@ var (
 
 // NewStore returns the state machine of group. Only one store of a group may be running.
 func (d *Database) NewStore(group termraft.GroupID) *Store {
-	s := &Store{database: d, group: group, keys: newKeySpace(group)}
-	s.batch = Batch{Reader: Reader{keys: &s.keys, getSource: s.batch.ensureIndexed, checkError: d.checkReadError}, database: d.pebble}
+	s := &Store{groupState: d.getGroup(group)}
+	s.batch.Reader = Reader{group: s.groupState, source: &s.batch}
 	index, err := readAppliedIndex(d.pebble, &s.keys) // LoadAppliedIndex reports an error
 	s.isPartial = err != nil || index == partialIndex
 	return s
@@ -45,7 +43,7 @@ func (d *Database) NewStore(group termraft.GroupID) *Store {
 
 // NewGroupConfig returns the configuration that starts the group with s, and deletes its keys with its replica.
 func (s *Store) NewGroupConfig() termraft.GroupConfig {
-	return termraft.GroupConfig{ID: s.group, StateMachine: s, OnDeleted: s.deleteKeys}
+	return termraft.GroupConfig{ID: s.id, StateMachine: s, OnDeleted: s.deleteKeys}
 }
 
 // View calls read with a consistent state, which is linearizable after a [termraft.Group.ReadBarrier].
@@ -55,10 +53,13 @@ func (s *Store) View(read func(*Reader) error) (err error) {
 		s.readMutex.RUnlock()
 		return ErrUnavailable
 	}
-	snapshot := s.database.pebble.NewSnapshot()
+	reader, release, err := s.pinState(s.database.pebble)
 	s.readMutex.RUnlock()
-	defer func() { err = errors.Join(err, snapshot.Close()) }()
-	return read(s.newReader(snapshot))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, release()) }()
+	return read(reader)
 }
 
 // Get is a [Store.View] of one key.
@@ -68,11 +69,8 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 	if s.isPartial {
 		return nil, ErrUnavailable
 	}
-	return s.newReader(s.database.pebble).Get(key)
-}
-
-func (s *Store) newReader(source pebble.Reader) *Reader {
-	return &Reader{keys: &s.keys, getSource: func() (pebble.Reader, error) { return source, nil }, checkError: s.database.checkReadError}
+	value, err := s.readStoredValue(key)
+	return value, s.database.checkReadError(err)
 }
 
 func (s *Store) setPartial(isPartial bool) {
@@ -83,13 +81,21 @@ func (s *Store) setPartial(isPartial bool) {
 
 // ApplyBatch implements [termraft.BatchApplier]. It does not sync, because the log has the entries.
 func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
-	s.batch.changes = s.database.pebble.NewBatch()
+	s.batch.resetChanges()
+	defer func() { s.batch.hooks = nil }()
 	for i, entry := range entries {
+		s.batch.startEntry()
 		if values[i], err = s.database.options.Apply(&s.batch, entry); err != nil {
 			return err
 		}
 	}
-	return s.commitBatch(entries[len(entries)-1].Index)
+	if err := s.commitBatch(entries[len(entries)-1].Index); err != nil {
+		return err
+	}
+	for _, hook := range s.batch.hooks {
+		hook()
+	}
+	return nil
 }
 
 // Apply implements [termraft.StateMachine], for tests that replay a log. A host calls ApplyBatch instead.
@@ -102,16 +108,7 @@ func (s *Store) Apply(entry termraft.Entry) any {
 }
 
 func (s *Store) commitBatch(appliedIndex uint64) error {
-	changes := s.batch.changes
-	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(s.historyTag)), appliedIndex)
-	return s.database.runWrite(func() error {
-		err := errors.Join(changes.Set(s.keys.index, encoded, nil),
-			s.database.chains.extendChain(changes, s.group, &s.keys, append(encoded, s.historyTag...)))
-		if err != nil {
-			return err
-		}
-		return errors.Join(changes.Commit(pebble.NoSync), changes.Close())
-	})
+	return s.commitChanges(s.batch.changes, appliedIndex, s.historyTag)
 }
 
 // LoadAppliedIndex implements [termraft.PersistentStateMachine].
@@ -172,8 +169,11 @@ func (s *Store) LoadHistoryTag() (string, error) {
 // deleteKeys lets a later group with this id start empty.
 func (s *Store) deleteKeys() {
 	s.setPartial(true) // a read may have passed its barrier
-	s.database.chains.forgetChain(s.group)
+	s.chain = chain{}
 	// Options.OnFailure gets the error.
-	_ = s.database.runWrite(func() error { return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync) })
+	_ = s.runChange(func() error {
+		s.invalidateCache()
+		return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync)
+	})
 	s.database.reclaimer.addDeletedKeys(s.keys)
 }

@@ -73,8 +73,10 @@ func TestBlockCacheServesReadsBesideFullMemtables(t *testing.T) {
 	}
 	hitCount := database.GetMetrics().BlockCache.Hits
 	for range 10 {
-		_, err := store.Get([]byte("000000002"))
-		require.NoError(t, err)
+		require.NoError(t, store.View(func(reader *pebblestore.Reader) error { // it bypasses the cache of values
+			_, err := reader.Get([]byte("000000002"))
+			return err
+		}))
 	}
 	if hitCount = database.GetMetrics().BlockCache.Hits - hitCount; hitCount < 9 {
 		t.Errorf("10 reads of one key had %d cache hits, expected at least 9", hitCount)

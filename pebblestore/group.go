@@ -1,0 +1,94 @@
+package pebblestore
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// groupState is shared by all stores of one group. It keeps the cache of values equal to the database.
+type groupState struct {
+	database *Database
+	id       termraft.GroupID
+	keys     keySpace
+	chain    chain
+
+	cacheEpoch atomic.Uint64
+	// changeCount is odd from before a change of the database until the cache has it too. Reads bypass the cache meanwhile.
+	changeCount atomic.Uint64
+}
+
+func (d *Database) getGroup(id termraft.GroupID) *groupState {
+	d.groupMutex.Lock()
+	defer d.groupMutex.Unlock()
+	if d.groups[id] == nil {
+		d.groups[id] = &groupState{database: d, id: id, keys: newKeySpace(id)}
+		d.groups[id].invalidateCache()
+	}
+	return d.groups[id]
+}
+
+func (g *groupState) invalidateCache() { g.cacheEpoch.Store(g.database.lastCacheEpoch.Add(1)) }
+
+func (g *groupState) makeCacheKey(key []byte) cacheKey {
+	return g.database.values.makeKey(g.cacheEpoch.Load(), key)
+}
+
+// readStoredValue may run concurrently with a change.
+func (g *groupState) readStoredValue(key []byte) ([]byte, error) {
+	d, changeCount := g.database, g.changeCount.Load()
+	isUnchanged := func() bool { return changeCount%2 == 0 && g.changeCount.Load() == changeCount }
+	cached := g.makeCacheKey(key)
+	if value := d.values.copyValue(cached); value != nil && isUnchanged() {
+		return value, nil
+	}
+	value, err := readValue(d.pebble, slices.Concat(g.keys.prefix, key))
+	if err == nil {
+		d.values.addValue(cached, value, isUnchanged)
+	}
+	return value, err
+}
+
+// runChange calls change, which must also update or invalidate the cache. Only the running store of the group may call it.
+func (g *groupState) runChange(change func() error) error {
+	g.changeCount.Add(1)
+	err := g.database.runWrite(change)
+	if err == nil { // otherwise the database has failed, and the cache may differ from it
+		g.changeCount.Add(1)
+	}
+	return err
+}
+
+// commitChanges stores changes, which concern only the group's values, with appliedIndex and historyTag, and closes them.
+func (g *groupState) commitChanges(changes *pebble.Batch, appliedIndex uint64, historyTag string) error {
+	return g.runChange(func() error {
+		marker := encodeMarker(appliedIndex, historyTag)
+		err := errors.Join(g.updateCache(changes), changes.Set(g.keys.index, marker[:8], nil), g.chain.appendBatch(changes, &g.keys, marker))
+		if err != nil {
+			return err
+		}
+		return errors.Join(changes.Commit(pebble.NoSync), changes.Close())
+	})
+}
+
+func (g *groupState) updateCache(changes *pebble.Batch) error {
+	values := g.database.values
+	for records := changes.Reader(); ; {
+		kind, key, value, hasRecord, err := records.Next()
+		if !hasRecord {
+			return err
+		}
+		switch cached := g.makeCacheKey(key[len(g.keys.prefix):]); kind { //nolint:exhaustive // the others have no known value
+		case pebble.InternalKeyKindSet:
+			values.updateValue(cached, value)
+		case pebble.InternalKeyKindRangeDelete:
+			g.invalidateCache()
+		default:
+			values.removeValue(cached)
+		}
+	}
+}
