@@ -66,7 +66,7 @@ type Impairment string
 
 // The impairments.
 const (
-	// ImpairmentSlow says that the host's links or its disk are much slower than those of its peers.
+	// ImpairmentSlow says that the host's links, disk, event loop or state machines are much slower than those of its peers.
 	ImpairmentSlow = Impairment(leadership.ImpairmentSlow)
 	// ImpairmentFreezing says that the process has recently been paused, or has waited for a core, a fifth of the time.
 	ImpairmentFreezing = Impairment(leadership.ImpairmentFreezing)

@@ -19,6 +19,6 @@ func describeImpairment(impairment termraft.Impairment, frozenShare float64) str
 	case termraft.ImpairmentRestarting:
 		return "keeps restarting: its last runs have all ended soon after their start"
 	default:
-		return "is much slower than its peers, on its links or its disk"
+		return "is much slower than its peers, in its links, its disk, its Apply or for lack of CPU time"
 	}
 }

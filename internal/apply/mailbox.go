@@ -22,6 +22,8 @@ type Mailbox struct {
 	drained     chan struct{}
 	load        Load
 	utilization utilization
+	// sampledPeriod is one more than the last entryTimes.period that has a run of the machine.
+	sampledPeriod uint64
 
 	Machine Machine
 }

@@ -48,8 +48,9 @@ type Pool struct {
 	isChecking           bool
 	timer                *time.Timer
 
-	runTimes  runTimes
-	lookahead lookahead
+	runTimes   runTimes
+	entryTimes entryTimes
+	lookahead  lookahead
 }
 
 // job is one of four things: itemCount of Pool.items, an encoded record with itemCount calls, the end of a group, or
@@ -213,6 +214,9 @@ func (p *Pool) runMachine(m *Mailbox, record []byte, memory *scratch) {
 	lateCount := p.lateCount
 	if isFast {
 		p.fastCount++
+	} else if record != nil || memory.items[0].Work == nil {
+		m.utilization.runStartedAt.Store(int64(memory.runStartedAt) + 1)
+		defer m.utilization.runStartedAt.Store(0)
 	}
 	p.ensureProgress()
 	p.mutex.Unlock()

@@ -11,7 +11,9 @@ import (
 // Link measures the connection to one run of a peer. The zero value is ready for use.
 type Link struct {
 	// Report is the peer's latest.
-	Report wire.HostReport
+	Report     wire.HostReport
+	Service    wire.ServiceReport
+	frameWaits frameWaits
 	// The bulk lane is not measured.
 	lanes  [wire.LaneBulk]lane
 	period summary // of the round trips in the last period

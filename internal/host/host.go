@@ -131,7 +131,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 		Loop: loop.Config{
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
 			AppVersion: config.AppVersion, DisableBalancing: config.DisableLeaderBalancing, Random: newRandom(),
-			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(),
+			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(), TakeApplyTimes: h.pool.TakeApplyTimes,
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory, SealsEveryWrite: config.SealEveryWrite,
 			AdoptionErr: h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),

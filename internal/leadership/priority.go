@@ -3,6 +3,7 @@
 package leadership
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/health"
@@ -33,6 +34,8 @@ type PriorityTracker struct {
 	IgnoresSlowness bool
 	// The owner sets these.
 	IsDraining, HasDiskFault, IsDiskFull, IsRestarting bool
+	// Load is the total weight of the groups that the host leads.
+	Load int
 
 	isFreezing bool
 
@@ -41,6 +44,9 @@ type PriorityTracker struct {
 	reportedSlow penalty
 	// roundTripTest finds long links, even among busy hosts. delayTest finds lossy links and slow disks.
 	roundTripTest, delayTest slownessTest
+	// frameWaitTest finds a lack of CPU time and a slow interface, and applyTest slow state machines.
+	frameWaitTest, applyTest sustainedTest
+	slowness                 Slowness
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
 	unstableUntil time.Duration
 }
@@ -105,13 +111,40 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
-	if isDistant || isDelayed || isFreezingAlone {
-		s.reportedSlow.extend(now, s.ElectionTimeout)
-		if !s.IgnoresSlowness {
-			s.slow = s.reportedSlow
-		}
+	// A wait that comes with the host's groups would follow them. The balancer moves the others away instead.
+	wait, hasUsualLoad := sample.FrameWait, s.Load <= 2*sample.PeerLoad+IdleWeight
+	isWaitExcessive := wait.Count > 0 && hasUsualLoad && computeExcess(wait.Own, wait.Peer, 0) > 0
+	isLate := s.frameWaitTest.addPeriod(isWaitExcessive, sample.Elapsed)
+	apply := sample.ApplyTime
+	appliesSlowly := s.applyTest.addPeriod(apply.Count > 0 && apply.Own > slowApplyFactor*apply.Peer+minApplyGain, sample.Elapsed)
+	switch {
+	case appliesSlowly:
+		s.slowness = Slowness{"applying an entry takes", apply}
+	case isLate:
+		s.slowness = Slowness{"a frame waits for the event loop for", wait}
+	case isDistant || isDelayed || isFreezingAlone:
+		s.slowness = Slowness{"a round trip and a log write take", delay}
+	default:
+		return
+	}
+	s.reportedSlow.extend(now, s.ElectionTimeout)
+	if !s.IgnoresSlowness {
+		s.slow = s.reportedSlow
 	}
 }
+
+// Slowness is the measurement by which a host is slow.
+type Slowness struct {
+	predicate string
+	delay     health.Comparison
+}
+
+func (s Slowness) String() string {
+	return fmt.Sprintf("%s %v here, and %v on the median peer", s.predicate, s.delay.Own, s.delay.Peer)
+}
+
+// GetSlowness returns the measurement that has last shown the host to be slow.
+func (s *PriorityTracker) GetSlowness() Slowness { return s.slowness }
 
 // A penalty lasts minPenaltyTimeouts election timeouts, and at least minPenalty. That doubles with each relapse within
 // maxPenalty, up to maxPenalty.

@@ -38,3 +38,25 @@ func (t *slownessTest) addPeriod(c health.Comparison, noise, elapsed time.Durati
 	t.evidence = min(max(t.evidence+min(independentCount*score, maxPeriodEvidence), 0), requiredEvidence)
 	return score > 0 && t.evidence == requiredEvidence
 }
+
+const (
+	// sustainedExcessTime is the net time for which a delay must be excessive. A garbage collection or one pause is shorter.
+	sustainedExcessTime = time.Second
+	// A host applies slowly if its median state machine takes slowApplyFactor times as long as the peer's slow ones, and
+	// minApplyGain more.
+	slowApplyFactor = 4
+	minApplyGain    = 2 * time.Millisecond
+)
+
+// sustainedTest detects a condition that holds for most of the time. It suits a delay that one event can make very long.
+type sustainedTest struct{ evidence time.Duration }
+
+// addPeriod adds a period of length elapsed, and reports whether the host is slow.
+func (t *sustainedTest) addPeriod(isExcessive bool, elapsed time.Duration) (isSlow bool) {
+	step := min(elapsed, sustainedExcessTime/5)
+	if !isExcessive {
+		step = -step
+	}
+	t.evidence = min(max(t.evidence+step, 0), sustainedExcessTime)
+	return t.evidence == sustainedExcessTime
+}

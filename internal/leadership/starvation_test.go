@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/health"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,7 +13,8 @@ import (
 func expectHandoverOfStarvedHost(t *testing.T, busyTimePerTick time.Duration) {
 	const tickInterval, delay = 100 * time.Millisecond, 400 * time.Millisecond
 	report := wire.HostReport{RoundTrip: time.Millisecond, LeastRoundTrip: time.Millisecond, WriteTime: time.Millisecond}
-	links := []*health.Link{{Report: report}, {Report: report}}
+	service := wire.ServiceReport{IsPresent: true, FrameWait: 100}
+	links := []*health.Link{{Report: report, Service: service}, {Report: report, Service: service}}
 	monitor, tracker := health.NewMonitor(0, time.Second), PriorityTracker{ElectionTimeout: time.Second}
 	var now, busyTime time.Duration
 	for now < time.Minute {
@@ -23,6 +23,7 @@ func expectHandoverOfStarvedHost(t *testing.T, busyTimePerTick time.Duration) {
 			for index, roundTrip := range []time.Duration{time.Millisecond, delay} {
 				sentAt := now + time.Duration(index+1)*time.Millisecond
 				link.Observe(sentAt+roundTrip, wire.LaneData, wire.Timing{Echo: link.Stamp(sentAt, wire.LaneData).SentAt})
+				link.RecordProcessing(sentAt+roundTrip, wire.Timing{SentAt: uint64((time.Hour + sentAt).Microseconds())})
 			}
 		}
 		now += tickInterval + delay
@@ -41,7 +42,5 @@ func TestHostThatIsStarvedBetweenStepsHandsOver(t *testing.T) {
 }
 
 func TestHostThatIsStarvedWithinStepsHandsOver(t *testing.T) {
-	knownissue.ExpectFailure(t, "the starved host keeps its groups", func(t *testing.T) {
-		expectHandoverOfStarvedHost(t, 400*time.Millisecond)
-	})
+	expectHandoverOfStarvedHost(t, 400*time.Millisecond)
 }

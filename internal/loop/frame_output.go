@@ -22,7 +22,7 @@ func (l *Loop) finishFrames() {
 		}
 		info := wire.FrameInfo{
 			Sequence: l.stepCount, RoundSteps: l.stepCount - l.getRoundStart().step, Catalog: l.cluster.stamp,
-			AppVersion: l.config.AppVersion, Report: report,
+			AppVersion: l.config.AppVersion, Report: report, Service: sample.Service,
 			DiskFull: e.Space.IsFull && !e.DiskFaulty,
 		}
 		l.output.Frames = l.peers.AppendFrames(l.output.Frames, p, info, holdsData)

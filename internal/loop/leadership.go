@@ -1,7 +1,7 @@
 package loop
 
 import (
-	"fmt"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -24,8 +24,12 @@ func (l *Loop) tickLeadership() {
 	if l.disk.isWriting {
 		writeAge = e.Now - l.disk.startedAt
 	}
+	if l.config.TakeApplyTimes != nil {
+		l.monitor.RecordApplyTimes(l.config.TakeApplyTimes())
+	}
 	sample := l.monitor.TakeSample(e.Now, time.Duration(l.stats.BusyNanoseconds.Load()), writeAge, l.activeLinks)
 	e.RetryInterval = sample.RetryInterval
+	l.priority.Load = e.Load
 	l.priority.Update(e.Now, sample)
 	l.publishImpairment()
 	l.updatePriority()
@@ -63,10 +67,8 @@ func (l *Loop) updatePriority() {
 	}
 	e.Priority = priority
 	record := LogRecord{Level: slog.LevelInfo, Message: "this host's priority as a leader has changed: " + reason}
-	if sample := l.monitor.GetSample(); priority == wire.PrioritySlow {
-		record.Level = slog.LevelWarn
-		record.Err = fmt.Errorf("a round trip and a log write take %v here, and %v on the median peer",
-			sample.Delay.Own, sample.Delay.Peer)
+	if priority == wire.PrioritySlow {
+		record.Level, record.Err = slog.LevelWarn, errors.New(l.priority.GetSlowness().String())
 	}
 	l.addLogRecord(record)
 	for _, r := range l.running {

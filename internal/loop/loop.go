@@ -64,6 +64,8 @@ type Config struct {
 	Limits           Limits
 	// SealsEveryWrite is termraft.Config.SealEveryWrite.
 	SealsEveryWrite bool
+	// TakeApplyTimes, unless nil, describes the runs of the state machines since its previous call. It must not block.
+	TakeApplyTimes func() health.ApplyTimes
 	// GroupsPerTick is the group count for which a round of heartbeats takes one more tick. Zero selects the default.
 	GroupsPerTick int
 }

@@ -55,6 +55,7 @@ func (l *Loop) recordFailure() {
 func (l *Loop) handleTiming(p *peer.Peer, frame *Frame, timing wire.Timing) {
 	now := l.environment.Now
 	isAnswer := p.Health.Observe(cmp.Or(frame.ReceivedAt, now), frame.Lane, timing)
+	p.Health.RecordProcessing(now, timing)
 	switch {
 	case frame.Lane != wire.LaneData:
 	case isAnswer:

@@ -35,6 +35,9 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 		link.Load = info.Report.Load
 		e.SetPeerDiskFull(link, info.DiskFull)
 	}
+	if info.Service.IsPresent {
+		p.Health.Service = info.Service
+	}
 	if info.Heartbeat {
 		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))
 	}

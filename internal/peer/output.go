@@ -78,8 +78,8 @@ func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.Fr
 	if len(link.Buffers[lane])+len(link.Full[lane]) == 0 && !p.isFrameDue[lane] {
 		return frames
 	}
-	roundSteps := info.RoundSteps
-	info.RoundSteps = 0
+	roundSteps, service := info.RoundSteps, info.Service
+	info.RoundSteps, info.Service = 0, wire.ServiceReport{}
 	info.Timing = p.Health.Stamp(e.Now, lane)
 	if lane == wire.LaneData {
 		info.Catalog = wire.CatalogStamp{}
@@ -97,7 +97,7 @@ func (t *Table) appendLane(frames []Frame, p *Peer, lane wire.Lane, info wire.Fr
 	if lane == wire.LaneControl && p.isHeartbeatDue {
 		p.isHeartbeatDue = false
 		info.Heartbeat = true
-		info.RoundSteps = roundSteps
+		info.RoundSteps, info.Service = roundSteps, service
 	}
 	frame := p.finishFrame(lane, link.Buffers[lane], &info)
 	link.Buffers[lane] = frame.Data[:0]

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/apply"
+	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
@@ -38,6 +39,8 @@ type host struct {
 	// inboundBytesPerSecond, if not zero, limits each lane into the host. The lane is busy until inboundBusyUntil.
 	inboundBytesPerSecond int
 	inboundBusyUntil      [wire.LaneCount]time.Duration
+	// extraApplyDelay prolongs each run of a state machine.
+	extraApplyDelay time.Duration
 	// peers holds the addresses with which the next process is configured.
 	peers map[wire.HostID]string
 }
@@ -169,6 +172,7 @@ func (h *host) start() {
 		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
 		GroupsPerTick: s.groupsPerTick, ConfiguredPeers: p.runner.registry.ListConfiguredContacts(),
 		HeldFences: p.runner.registry.ListHeldFences(), SealsEveryWrite: s.sealsEveryWrite,
+		TakeApplyTimes: h.getApplyTimes,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())
 	h.process, h.isSilent = p, false
@@ -381,9 +385,14 @@ func (r *replica) enqueueApply(batch *task.ApplyBatch) {
 	}
 }
 
+func (h *host) getApplyTimes() health.ApplyTimes {
+	delay := h.world.settings.applyDelay
+	return health.ApplyTimes{Median: delay/2 + h.extraApplyDelay, High: delay + h.extraApplyDelay}
+}
+
 func (r *replica) scheduleApply() {
 	w := r.process.host.world
-	r.process.schedule(w.drawDuration(w.settings.applyDelay), func() {
+	r.process.schedule(w.drawDuration(w.settings.applyDelay)+r.process.host.extraApplyDelay, func() {
 		if w.now < r.stuckUntil {
 			r.process.schedule(min(r.stuckUntil-w.now, w.settings.electionTimeout/4), r.scheduleApply)
 			return

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -63,5 +64,55 @@ func TestHostThatKeepsRestartingIsGivenNoLeadership(t *testing.T) {
 			return s.getImpairment(2) == leadership.ImpairmentRestarting && s.getStats(2).Leaders.Load() == 0
 		})
 		s.waitUntil(2*time.Minute, "the return of leaders", func() bool { return s.getStats(2).Leaders.Load() >= 2 })
+	})
+}
+
+// imposeCPUQuota stops host id for 55 of about every 100 ms, which is too short for a freeze or a suspicion. The periods
+// differ, because a host that always runs while the others are stopped is slower than they are.
+func (s *script) imposeCPUQuota(id wire.HostID, duration time.Duration) {
+	period := time.Duration(90+5*id) * time.Millisecond
+	for delay := s.drawDuration(period); delay < duration; delay += period {
+		s.schedule(delay, func() { s.getHost(id).process.pause(55 * time.Millisecond) })
+	}
+}
+
+func (s *script) slowDownApply(id wire.HostID, duration time.Duration) {
+	s.getHost(id).extraApplyDelay = 5 * time.Millisecond
+	s.schedule(duration, func() { s.getHost(id).extraApplyDelay = 0 })
+}
+
+// getBusySettings has calls in every pause. A delay that no call or frame meets is no reason for a handover.
+func getBusySettings() settings {
+	s := getBalancedSettings(15)
+	s.callInterval = 4 * time.Millisecond
+	return s
+}
+
+var mildFaults = map[string]func(*script, wire.HostID, time.Duration){
+	"CPU quota": (*script).imposeCPUQuota, "slow Apply": (*script).slowDownApply,
+}
+
+func TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack(t *testing.T) {
+	runVariants(t, getBusySettings(), 3, mildFaults, func(s *script, startFault func(*script, wire.HostID, time.Duration)) {
+		s.startClients()
+		s.waitUntil(10*electionTimeout, "host 2 leads", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+		startFault(s, 2, 20*time.Second)
+		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		s.requireAlways(17*time.Second, "only host 2 is slow, and leads no group", func() bool {
+			return s.getImpairment(2) == leadership.ImpairmentSlow && s.getStats(2).Leaders.Load() == 0 && s.getImpairment(1) == ""
+		})
+		s.waitUntil(20*time.Second, "host 2 leads again", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+	})
+}
+
+func TestEquallySlowHostsAreNotImpaired(t *testing.T) {
+	runVariants(t, getBusySettings(), 3, mildFaults, func(s *script, startFault func(*script, wire.HostID, time.Duration)) {
+		s.startClients()
+		for id := range wire.HostID(5) {
+			startFault(s, id+1, 20*time.Second)
+		}
+		s.requireAlways(20*time.Second, "no host is slow", func() bool {
+			return !slices.ContainsFunc([]wire.HostID{1, 2, 3, 4, 5}, func(id wire.HostID) bool { return s.getImpairment(id) != "" })
+		})
 	})
 }

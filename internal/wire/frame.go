@@ -43,7 +43,9 @@ type FrameInfo struct {
 	// IsProtocol6Finalized is the sender's HostState.IsProtocol6Finalized. It is encoded only with RequiresProtocol6.
 	IsProtocol6Finalized bool
 	Report               HostReport
-	Timing               Timing
+	// Service is encoded only with RequiresProtocol6.
+	Service ServiceReport
+	Timing  Timing
 }
 
 // FinishFrame appends info to messages and returns the complete frame.

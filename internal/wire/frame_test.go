@@ -25,6 +25,9 @@ func generateFrame(random *rand.Rand) (frame []byte, info FrameInfo, messages []
 	info = generateValue[FrameInfo](random)
 	info.SpeaksProtocol6 = info.SpeaksProtocol6 || info.RequiresProtocol6
 	info.IsProtocol6Finalized = info.IsProtocol6Finalized && info.RequiresProtocol6
+	if !info.RequiresProtocol6 {
+		info.Service = ServiceReport{}
+	}
 	return FinishFrame(frame, &info), info, messages
 }
 

@@ -70,7 +70,9 @@ func (s *PeerState) visitFields(c *FieldCodec) {
 
 // The tagged fields of a FrameInfo are sent only with RequiresProtocol6.
 func (info *FrameInfo) visitFields(c *FieldCodec) {
-	visitNoFields(c)
+	c.VisitBool(Ignorable(1), &info.Service.IsPresent)
+	VisitUvarint(c, Ignorable(2), &info.Service.FrameWait)
+	VisitUvarint(c, Ignorable(3), &info.Service.HighApplyTime)
 }
 
 // The tagged fields of a message end its body.

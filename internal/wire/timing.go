@@ -46,6 +46,16 @@ type HostReport struct {
 	Silence time.Duration
 }
 
+// ServiceReport is the part of a host's report that only its heartbeat frames carry. Its durations are microseconds.
+type ServiceReport struct {
+	IsPresent bool
+	// FrameWait is the mean time for which the frames of the host's median peer wait for its loop, or half of the
+	// recent lateness of its timers if that is more.
+	FrameWait uint64
+	// HighApplyTime is the time for one entry that nine in ten of its active state machines stay below.
+	HighApplyTime uint64
+}
+
 func (r *HostReport) appendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(append(buffer, byte(-r.Priority)), uint64(r.Load))
 	for _, duration := range [...]time.Duration{r.LeastRoundTrip, r.RoundTrip, r.WriteTime, r.Silence} {

@@ -1,0 +1,92 @@
+package health
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// ApplyTimes describes the time for one entry, among the state machines that have run in a period. Each counts once,
+// so that one busy or slow group does not describe the host.
+type ApplyTimes struct {
+	// High is the 90th percentile.
+	Median, High time.Duration
+}
+
+const maxCarriedWait = 20 * time.Millisecond
+
+// RecordProcessing notes that the loop processes a frame with timing at now.
+func (l *Link) RecordProcessing(now time.Duration, timing wire.Timing) {
+	if timing.SentAt != 0 && timing.SentAt < math.MaxInt64/uint64(2*time.Microsecond) {
+		l.frameWaits.addTransit(now - time.Duration(timing.SentAt)*time.Microsecond)
+	}
+}
+
+// RecordApplyTimes supplies the times of the period that the next TakeSample ends.
+func (m *Monitor) RecordApplyTimes(times ApplyTimes) { m.applyTimes = times }
+
+// compareService sets Sample.Service, FrameWait and ApplyTime. Peers send frames whether or not this host runs, so their
+// wait includes every cause of a late loop, and does not depend on what this host leads or admits.
+func (m *Monitor) compareService(s *Sample, links []*Link) {
+	wait := m.computeMedian(links, func(l *Link) time.Duration { return l.frameWaits.endPeriod() })
+	// Work that arrives at a random time meets a late step with a probability of its share of the period, and waits for half.
+	wait = max(wait, time.Duration(m.squaredLateness/2/float64(s.Elapsed+1)))
+	m.squaredLateness = 0
+	// A period with few frames can miss every pause. The bound keeps one long pause from counting in many periods.
+	s.FrameWait.Own = max(wait, min(m.sample.FrameWait.Own, maxCarriedWait)*2/3)
+	s.ApplyTime.Own = m.applyTimes.Median
+	// Hosts that pause at the same times see no wait in each other's frames, but their timers are late. Work that arrives
+	// during a pause waits for half of it.
+	reportedWait := max(s.FrameWait.Own, s.Lateness/2)
+	s.Service = wire.ServiceReport{
+		IsPresent: true, FrameWait: convertToMicroseconds(reportedWait), HighApplyTime: convertToMicroseconds(m.applyTimes.High),
+	}
+	// A peer of protocol version 5 reports neither.
+	m.reportingLinks = slices.DeleteFunc(append(m.reportingLinks[:0], links...), func(l *Link) bool { return !l.Service.IsPresent })
+	s.FrameWait.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.FrameWait) })
+	s.ApplyTime.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.HighApplyTime) })
+	s.PeerLoad = int(m.computeMedian(links, func(l *Link) time.Duration { return time.Duration(l.Report.Load) }))
+	s.FrameWait.Count, s.ApplyTime.Count = len(m.reportingLinks), len(m.reportingLinks)
+	if m.isTransferring(s) {
+		s.FrameWait.Count = 0
+	}
+}
+
+func convertToDuration(microseconds uint64) time.Duration {
+	return time.Duration(min(microseconds, math.MaxInt32)) * time.Microsecond
+}
+
+// frameWaits measures the time from a frame's departure until the loop processes it, beyond the least such time of this
+// period and the previous one. That cancels the offset of the two hosts' clocks, and the length of the link.
+type frameWaits struct {
+	count int
+	// sum and least are relative to first, so that the offset cannot overflow the sum.
+	first, sum, least time.Duration
+	hasPrevious       bool
+	previousLeast     time.Duration
+}
+
+func (w *frameWaits) addTransit(transit time.Duration) {
+	if w.count == 0 {
+		w.first, w.sum, w.least = transit, 0, 0
+	}
+	w.count++
+	w.sum += transit - w.first
+	w.least = min(w.least, transit-w.first)
+}
+
+// endPeriod returns the mean wait, which is zero without a frame.
+func (w *frameWaits) endPeriod() time.Duration {
+	if w.count == 0 {
+		return 0
+	}
+	least, mean := w.first+w.least, w.first+w.sum/time.Duration(w.count)
+	base := least
+	if w.hasPrevious {
+		base = min(least, w.previousLeast)
+	}
+	w.count, w.hasPrevious, w.previousLeast = 0, true, least
+	return mean - base
+}
