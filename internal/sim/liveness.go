@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -117,7 +118,8 @@ func (w *world) runBareMajorityPhase() {
 	excluded := map[wire.HostID]bool{}
 	hasMajority := func(g *groupRecord) bool {
 		return g.isLive() && !g.isEnding() && w.hasMajority(g, func(voter wire.Member) bool {
-			return !excluded[voter.Host] && !w.hosts[voter.Host-1].hasFlippedBit && w.holdsReplica(g, voter)
+			return !excluded[voter.Host] && !w.hosts[voter.Host-1].hasFlippedBit && w.holdsReplica(g, voter) &&
+				!w.hosts[voter.Host-1].hasReplicaHaltedAsLost(g)
 		})
 	}
 	lacksMajority := func(g *groupRecord) bool { return !hasMajority(g) }
@@ -175,6 +177,13 @@ func (w *world) holdsReplica(g *groupRecord, voter wire.Member) bool {
 	h := w.hosts[voter.Host-1]
 	protocol := h.getRaft(g)
 	return !h.isLost && (h.process == nil || protocol != nil && protocol.GetHardState().Replica == voter.Replica)
+}
+
+// hasReplicaHaltedAsLost reports whether the host has learned that the operator declared it lost. It then keeps its data, and
+// serves only after the operator has emptied it.
+func (h *host) hasReplicaHaltedAsLost(g *groupRecord) bool {
+	protocol := h.getRaft(g)
+	return protocol != nil && errors.Is(protocol.GetHaltError(), wire.ErrHostLost)
 }
 
 func (w *world) holdsIntactReplica(g *groupRecord, voter wire.Member) bool {
