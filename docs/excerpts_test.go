@@ -49,24 +49,9 @@ func _(ctx context.Context, id termraft.HostID, machine termraft.StateMachine) e
 }
 
 // getting-started.md
-func _(ctx context.Context, group *termraft.Group, sequence uint64, command []byte) (termraft.Result, error) {
-	client, err := group.RegisterClient(ctx, 1) // once; 1 is the number of calls in flight
-	if err != nil {
-		return termraft.Result{}, err
-	}
-	var unknownErr error
-	for ; ; time.Sleep(50 * time.Millisecond) { // sequence is 1 for the first command, 2 for the next, ...
-		result, err := group.ProposeOnce(ctx, client, sequence, command)
-		isTransient := errors.Is(err, termraft.ErrTimeout) || termraft.IsRetryable(err)
-		switch {
-		case result.Outcome == termraft.Unknown && isTransient:
-			unknownErr = err
-		case result.Outcome == termraft.NotLeader && !isTransient && unknownErr != nil:
-			return termraft.Result{Outcome: termraft.Unknown}, unknownErr
-		case result.Outcome == termraft.Committed || !isTransient:
-			return result, err
-		}
-	}
+func _(ctx context.Context, session *termraft.Session, command []byte) (termraft.Result, error) {
+	result, err := session.Propose(ctx, command) // session is from group.NewSession(callsInFlight)
+	return result, err
 }
 
 // leader-jobs.md
