@@ -1,14 +1,42 @@
-# One log for a follower's deferred records
-
-This design was prototyped and is not merged. The follower's fast path still has the problem below.
+# The batch as the unit of work for the leader and the origin
 
 ## Problem
+
+Only a follower's records bypassed `raft.Replica`. A leader copied each entry into its log, encoded it twice, expanded every report into four
+acknowledgements, and flushed the replica two or three times for each record. An origin flushed its replica for each call. The loop took 3,900 to 5,300 ns
+for an entry at 450,000/s, summed over five hosts, and nearly all of that was first accesses to a group's objects.
+
+## Design
+
+- **The leader** chains a round's commands by group in their stream, encodes each chain once, and hands the result to its own batch receiver. From there the code
+  of followers and origins writes, commits and applies it. So there is no new commit rule: the leader is an origin of its own batch.
+- Each report writes one value into the leadership. The followers' records get the appends and responses that those stand for only when something reads them.
+- **The origin** dispatches a command without flushing its replica.
+- **A committed record is applied before it is durable here,** unless the state machine has a database. Before, an origin left the fast path whenever the others' disks were faster than its own.
+
+| Option | Why not |
+|---|---|
+| Keep the leader's log and followers exact, and only skip flushes | Five prototypes of that kind gained nothing. The cost is the cache lines, and those stay |
+| Seal the batch when a leader leaves the fast path | The replica leaves within loops over the batches, which a new batch would change. Its waiting entries go to its log instead |
+| One `Forward` message for all groups | It saves 30 bytes and one map lookup for each group, but loses the check of the lineage, and needs a gate for older hosts |
+| Keep deferred records on the fast path at a tick | The replica would not notice a lost batch. A busy group now leaves ten times a second, for one write |
+
+## What failed
+
+- A pending membership change made its leader leave the fast path in the check that postponed it. The flush entered it again, and the step never ended.
+- The first version limited deferred entries only by the link's window. A script showed that a silent follower was sent more than its group's window.
+
+## An earlier prototype: one log for a follower's deferred records
+
+It is not merged.
+
+### Problem
 
 A follower's log ended either at `Replica.log.last` or in a separate `hotState`, and the loop's dispatched and examined indexes were stale
 until somebody synchronized them. That took 25 calls in `raft` and `loop`. Omitting the one before a vote would have lost an acknowledged entry.
 A commit by a heartbeat, a read's answer, and the commit of an own entry before the local sync also made the replica decode its records.
 
-## Options
+### Options
 
 | Option | Result |
 |---|---|
@@ -19,14 +47,14 @@ A commit by a heartbeat, a read's answer, and the commit of an own entry before 
 The conditions of the fast path are now read from the replica for each record, and again before its acknowledgement, so no cached flag can be stale.
 The price is that a record touches several cache lines of its replica instead of one.
 
-## What failed
+### What failed
 
 The first version expanded records with the decoder of the record that was being appended. The expansion overwrote that record's entries, and
 the follower acknowledged an entry that it had not stored. The simulator's disk audit found it. The seeds also found a panic after `Replica.Delete`, which had reset the replica's reference to its owner in the loop.
 
 With the prototype, no seed of `TestRecoverySeeds` reaches "accepted loss", so that test's check of its own coverage fails. The cause was not traced.
 
-## The loop's cost
+### The loop's cost
 
 Three alternating runs of 3 s at 450,000/s (`termraft-blocking-any`, `-volume nvme`). The prototype is lower in each pair, but the runs drift by more than
 that, so they establish no gain.
@@ -48,10 +76,3 @@ A profile without this change, in ns for an entry, summed over five hosts at 450
 | Build the write, queue for apply | 355 |
 | Ticks, the rest of the flush, other messages | 705 |
 | **All** | **4,494** |
-
-The budget is 1,200 ns. Most of the cost is the leader's and the origin's, which still flush a replica for each record. These steps are not built:
-
-1. A leader chains a step's calls by group, encodes each chain once, and appends the result as a deferred record. `GetSpan`, `TakeBatchWrite` and
-   `dispatchWithoutFlush` then serve it as they serve a follower. A follower that needs ordinary appends expands the records through `getTail`.
-2. An origin whose window has room appends or forwards a call at its submission, without a flush.
-3. A follower validates a record without filling a `wire.Entry` for each entry.

@@ -79,14 +79,21 @@ func (l *Loop) observeBypassed(r *replica) {
 	}
 }
 
-// enterFastPath lets a follower's next entries go from their batch to the disk and, unless something on this host
+// enterFastPath lets a replica's next entries go from their batch to the disk and, unless something on this host
 // waits for them or limits them, to the state machine.
 func (r *replica) enterFastPath() {
-	if r.group == nil || r.raft.GetLeaderLink() == nil {
+	if r.group == nil || r.raft.GetLeaderLink() == nil && !r.raft.IsLeader() {
 		return
 	}
 	a := &r.applier
 	isHeld := a.isWaiting || a.isCapturing || a.isRestoreRequired || a.hasReplayChunk || a.haltErr != nil
 	isAwaited := r.hasCalls && r.calls.AwaitsOtherEntries()
-	r.raft.EnterFastPath(!isAwaited && !isHeld && a.dispatched == r.raft.GetCommit() && !r.group.HasApplyBacklog.Load())
+	switch {
+	case isAwaited || isHeld || a.dispatched != r.raft.GetCommit() || r.group.HasApplyBacklog.Load():
+		r.raft.EnterFastPath(raft.BypassNone)
+	case a.hasDatabase:
+		r.raft.EnterFastPath(raft.BypassDurable)
+	default:
+		r.raft.EnterFastPath(raft.BypassAll)
+	}
 }

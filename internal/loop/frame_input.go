@@ -117,6 +117,9 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) {
 			r.calls.HandleForward(from, envelope, m)
 		})
+		if l.markActive(r); r.raft.IsOnFastPath() {
+			return
+		}
 	case wire.KindForwardRejection:
 		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {
 			r.calls.HandleForwardRejection(m)

@@ -168,7 +168,9 @@ type Loop struct {
 	replicas       map[wire.GroupID]*replica
 	tombstones     map[wire.GroupID]wire.HardState
 	running, dirty []*replica
-	groupsBySlot   []*task.Group // see raft.Replica.GetSlot
+	// proposing lists the replicas on the fast path that have new commands of this host.
+	proposing    []*replica
+	groupsBySlot []*task.Group // see raft.Replica.GetSlot
 
 	peers        *peer.Table
 	calls        proposal.Host
@@ -257,14 +259,15 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	}
 	// Timers run last, so that no timeout expires for a peer whose frame has already arrived.
 	l.runTimers()
+	l.dispatchCommands()
 	l.flushReplicas()
 	l.environment.CheckFastQuorums()
 	l.flushReplicas()
 	l.finishInitialization()
 	l.summarizeHost()
 	l.startTasks()
-	l.startWrite()
 	l.finishBatches()
+	l.startWrite()
 	l.finishFrames()
 	l.reportDemand()
 	l.advanceTickForWork()

@@ -20,7 +20,7 @@ type replica struct {
 	group *task.Group
 
 	// These flags say that the replica is in the corresponding list of the Loop.
-	isDirty, isWriteQueued, isElectionWatched, isNoticeQueued bool
+	isDirty, isProposing, isWriteQueued, isElectionWatched, isNoticeQueued bool
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
 	isIdle bool
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
@@ -63,8 +63,16 @@ func (l *Loop) ensureReplica(id wire.GroupID) *replica {
 
 // findRunning returns the replica of group, or nil before its start and after its stop.
 func (l *Loop) findRunning(group *task.Group) *replica {
+	r := l.findWithoutAdoption(group)
+	if r != nil {
+		r.adoptBypassed()
+	}
+	return r
+}
+
+// findWithoutAdoption is findRunning for a caller that reads no index of the replica.
+func (l *Loop) findWithoutAdoption(group *task.Group) *replica {
 	if index := group.RunningIndex; index < len(l.running) && l.running[index].group == group {
-		l.running[index].adoptBypassed()
 		return l.running[index]
 	}
 	return nil

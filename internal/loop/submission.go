@@ -14,8 +14,12 @@ func (l *Loop) GetLoad() (load *admission.HostLoad, isSaturated bool) {
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.
 func (l *Loop) handleSubmission(submission Submission) {
-	r := l.findRunning(submission.Group)
+	r := l.findWithoutAdoption(submission.Group)
 	call := submission.Request
+	needsFlush := r != nil && (!r.raft.IsOnFastPath() || call.Kind != request.KindPropose || call.EntryKind == wire.EntryMembership)
+	if needsFlush {
+		r.adoptBypassed()
+	}
 	switch {
 	case r == nil:
 		call.Abort(request.ErrClosed)
@@ -27,7 +31,12 @@ func (l *Loop) handleSubmission(submission Submission) {
 	case !r.calls.EnforceFence(call):
 		return
 	}
-	l.markDirty(r)
+	if needsFlush {
+		l.markDirty(r)
+	} else if !r.isProposing {
+		r.isProposing = true
+		l.proposing = append(l.proposing, r)
+	}
 	l.environment.CountNewCall()
 	if !r.hasCalls {
 		r.hasCalls = true
@@ -39,4 +48,26 @@ func (l *Loop) handleSubmission(submission Submission) {
 		HaltErr: r.getCallError(a.haltErr), AssertionErr: a.assertionErr, DiskErr: l.disk.err,
 		IsStatePartial: a.isRestoreRequired,
 	})
+}
+
+// dispatchCommands appends or forwards the new commands of the replicas on the fast path. One is flushed only if it has
+// left that, or if a command has to wait.
+func (l *Loop) dispatchCommands() {
+	for _, r := range l.proposing {
+		r.isProposing = false
+		if r.isDirty { // that includes a stopped one
+			continue
+		}
+		l.markActive(r)
+		if !r.raft.IsOnFastPath() || !r.calls.DispatchCommands(r.applier.isAwaited) || !r.raft.IsOnFastPath() {
+			l.markDirty(r)
+		}
+	}
+	l.proposing = l.proposing[:0]
+}
+
+// markActive notes work of r that needs no flush.
+func (l *Loop) markActive(r *replica) {
+	r.isIdle = false
+	l.timers.hasWork = true
 }

@@ -35,6 +35,9 @@ type timers struct {
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
 	deadline := min(t.tickAt, l.getHousekeepingDeadline())
+	if len(l.environment.FlushDue) > 0 {
+		return l.environment.Now
+	}
 	if l.peers.IsVerifying() {
 		return deadline
 	}

@@ -155,10 +155,12 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 	if reason == wire.RejectionNone && call.BeginAttempt(t.host.Environment.Now) {
 		for _, member := range batch {
 			entry := t.newEntry(member)
-			if !t.host.Environment.CopiesData(&entry) {
-				entry.Data = member.ShareData()
+			if !t.raft.DeferEntry(&entry, term, nil) {
+				if !t.host.Environment.CopiesData(&entry) {
+					entry.Data = member.ShareData()
+				}
+				t.raft.Propose(&entry, nil)
 			}
-			t.raft.Propose(&entry, nil)
 			t.addAttempt(member, entry.Origin.Sequence, term, 0)
 		}
 	}
@@ -256,6 +258,9 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 		entry := &m.Entries[i]
 		reason := wire.RejectionRetry
 		if h.recordForward(entry.Origin) && r != nil {
+			if r.DeferEntry(entry, envelope.Term, from) {
+				continue
+			}
 			reason = r.CheckAdmission(envelope.Term, entry.Size())
 			if reason == wire.RejectionNone {
 				reason = r.CheckSpace(entry.Kind, entry.Size())

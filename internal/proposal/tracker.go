@@ -103,6 +103,17 @@ func (t *Tracker) Flush(isStatePartial bool) {
 	}
 }
 
+// DispatchCommands is Flush for a replica on the fast path, whose indexes may be outdated. It reports false if a proposal
+// still waits. isApplyAwaited says that the state machine reports its progress.
+func (t *Tracker) DispatchCommands(isApplyAwaited bool) bool {
+	if committed := t.proposals.committed.GetItems(); len(committed) > 0 {
+		applied := t.group.AppliedIndex.Load()
+		t.releaseUpTo(applied, !isApplyAwaited && applied >= committed[len(committed)-1].index)
+	}
+	t.dispatchProposals()
+	return !t.proposals.hasPending()
+}
+
 // AttachRequests sets the Request of those items that a call waits for. items holds consecutive entries, at least one.
 func (t *Tracker) AttachRequests(items []task.ApplyItem) {
 	first := items[0].Entry.Index
@@ -118,19 +129,23 @@ func (t *Tracker) AttachRequests(items []task.ApplyItem) {
 // HandleApplied releases the calls up to the replica's applied index. isStatePartial is that of Faults, and
 // isUpperBound that of admission.Completion.
 func (t *Tracker) HandleApplied(isStatePartial, isUpperBound bool) {
-	applied := t.raft.GetApplied()
+	t.releaseUpTo(t.raft.GetApplied(), isUpperBound)
+	if !isStatePartial {
+		t.reads.waiters.Filter(t.completeUnlessWaiting)
+	}
+}
+
+// releaseUpTo releases the proposals up to the index applied.
+func (t *Tracker) releaseUpTo(applied uint64, isUpperBound bool) {
 	committed := t.proposals.committed.GetItems()
 	count := 0
 	for ; count < len(committed) && committed[count].index <= applied; count++ {
 		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
-		if call := committed[count].request; !call.IsDone() && committed[count].index <= t.group.RestoredIndex.Load() {
+		if call := committed[count].request; committed[count].index <= t.group.RestoredIndex.Load() && !call.IsDone() {
 			call.Abort(request.ErrSkipped)
 		}
 	}
 	t.releaseApplied(count, isUpperBound)
-	if !isStatePartial {
-		t.reads.waiters.Filter(t.completeUnlessWaiting)
-	}
 }
 
 // HasAttempts reports whether a proposal has been appended or forwarded, and is not known to be committed.

@@ -58,7 +58,7 @@ const (
 )
 
 type receivedBatch struct {
-	from       *Link
+	from       *Link // nil for the deferred records of this host's own batch
 	number     uint64
 	receivedAt time.Duration
 	stage      writeStage
@@ -87,6 +87,8 @@ type receivedRecord struct {
 	start, end  uint32 // in receivedBatch.data
 	slot        int32  // zero if the group is unknown
 	commit      commitStage
+	// isDispatched says that the state machine has been given the record.
+	isDispatched bool
 	// storedCount is the number of voters that are known to have acknowledged the record, and sealedCount a part of them.
 	storedCount, sealedCount uint8
 	// ownStart and ownEnd are the record's range in receivedBatch.ownEntries.
@@ -95,6 +97,8 @@ type receivedRecord struct {
 
 // OwnEntry is an entry that this host has forwarded. Sequence is that of its wire.AttemptID.
 type OwnEntry struct{ Index, Sequence uint64 }
+
+func (b *receivedBatch) isOwn() bool { return b.from == nil }
 
 func (r *receivedRecord) markCommitted() { r.commit = max(r.commit, commitKnown) }
 
@@ -135,24 +139,31 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	x.uncommitted[b.number] = b
 	x.unwritten.Push(b)
 	if canRetain {
-		if cap(b.data) < len(m.Records) { // a spare batch serves every size in turn, so it must grow in large steps
-			x.replaceBuffer(b, 1<<bits.Len(uint(len(m.Records))))
-			b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/8
-		}
-		b.data = append(b.data, m.Records...)
-		x.retainedBytes += len(b.data)
-		x.unwrittenBytes += len(b.data)
+		e.retainData(b, m.Records)
 	}
 	for i := range b.records {
 		record := &b.records[i]
 		if hot := &x.hotStates[record.slot]; canRetain && hot.canDeferRecord(from, record) {
 			hot.deferRecord(b, record)
+			hot.last = record.last
 		} else if hot.replica != nil {
 			e.Space.AwaitsResults = record.hasOwnEntry()
 			hot.replica.handleRecord(from, record.term, m.Records[record.start:record.end])
 		}
 	}
 	return true
+}
+
+// retainData gives b a copy of data.
+func (e *Environment) retainData(b *receivedBatch, data []byte) {
+	x := &e.receiver
+	if cap(b.data) < len(data) { // a spare batch serves every size in turn, so it must grow in large steps
+		x.replaceBuffer(b, 1<<bits.Len(uint(len(data))))
+		b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/8
+	}
+	b.data = append(b.data, data...)
+	x.retainedBytes += len(data)
+	x.unwrittenBytes += len(data)
 }
 
 func isValidRecord(record *wire.Record) bool {
@@ -253,16 +264,16 @@ func (e *Environment) HandleBatchesWritten() {
 	x.writingReplicas = x.writingReplicas[:0]
 	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
 		x.finishWrite(b)
-		report := wire.BatchReport{Number: b.number, Excluded: x.excluded[:0]}
-		for i := 0; i < len(b.records) && b.deferredCount < len(b.records); i++ {
-			if b.records[i].batch == nil {
-				report.Exclude(i)
+		if b.isOwn() {
+			e.handleOwnBatchWritten(b)
+		} else {
+			e.acknowledgeBatch(b)
+		}
+		for i := 0; i < len(b.records) && b.dispatchedCount > 0; i++ {
+			if record := &b.records[i]; record.isDispatched && record.batch != nil {
+				x.hotStates[record.slot].bypassOldest()
 			}
 		}
-		acknowledgement := wire.BatchDurable{BatchReport: report, IsUnsealed: e.HasUnsealedWrite()}
-		Send(e, b.from, wire.LaneData, &wire.Envelope{}, acknowledgement)
-		x.excluded = report.Excluded
-		e.shareAcknowledgement(b, wire.BatchStored(acknowledgement))
 		if b.isClosed || b.early.quorum > 0 {
 			e.commitRecords(b)
 		}
@@ -270,6 +281,20 @@ func (e *Environment) HandleBatchesWritten() {
 	x.unwritten.Drop(x.writingCount)
 	x.writingCount = 0
 	e.reportOwnWrites()
+}
+
+func (e *Environment) acknowledgeBatch(b *receivedBatch) {
+	x := &e.receiver
+	report := wire.BatchReport{Number: b.number, Excluded: x.excluded[:0]}
+	for i := 0; i < len(b.records) && b.deferredCount < len(b.records); i++ {
+		if b.records[i].batch == nil {
+			report.Exclude(i)
+		}
+	}
+	acknowledgement := wire.BatchDurable{BatchReport: report, IsUnsealed: e.HasUnsealedWrite()}
+	Send(e, b.from, wire.LaneData, &wire.Envelope{}, acknowledgement)
+	x.excluded = report.Excluded
+	e.shareAcknowledgement(b, wire.BatchStored(acknowledgement))
 }
 
 func (x *batchReceiver) finishWrite(b *receivedBatch) {
@@ -294,27 +319,31 @@ func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
 	e.commitRecords(b)
 }
 
-// commitRecords passes the committed records of b on. Those that can bypass their replica wait until b is durable,
-// unless a call waits for them: its result must not depend on this host's disk.
+// commitRecords passes the committed records of b on. A call's result must not depend on this host's disk, so only a
+// state machine with a database waits until b is durable.
 func (e *Environment) commitRecords(b *receivedBatch) {
+	isDurable := b.stage == stageDurable
 	for i := range b.records {
 		record := &b.records[i]
 		if record.commit != commitKnown {
 			continue
 		}
 		hot := &e.receiver.hotStates[record.slot]
-		isDurable := b.stage == stageDurable
-		switch canBypass := hot.canBypass && (isDurable || !record.hasOwnEntry()); {
-		case canBypass && record.batch != nil && !isDurable:
+		switch canBypass := hot.bypass != BypassNone && record.batch != nil; {
+		case canBypass && hot.bypass == BypassDurable && !isDurable:
 			continue
-		case canBypass && hot.oldest == record:
+		case canBypass && hot.dispatchRecord(record):
 			b.dispatchedCount++
 			e.ApplyRecord(BypassedRecord{
 				Slot: int(record.slot), Term: record.term, OwnEntries: b.ownEntries[record.ownStart:record.ownEnd],
 				Encoding: record.getEncoding(), ReleasedCount: &b.releasedCount,
 			})
-			hot.bypassOldest()
-		case hot.replica != nil:
+			if isDurable {
+				hot.bypassOldest()
+			}
+		case b.isOwn() && record.batch != nil:
+			hot.replica.expandRecords(record.last)
+		case !b.isOwn() && hot.replica != nil:
 			hot.replica.handleRecordCommit(b.from, record)
 		}
 		record.commit = commitPassed

@@ -31,6 +31,7 @@ func (r *Replica) hasMemoryFor(size int) bool {
 // Propose appends an entry that CheckAdmission has allowed. Its Data must be immutable, unless
 // Environment.CopiesData. from is the link to the host that forwarded it, or nil.
 func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
+	r.leaveFastPath()
 	var origin *follower
 	if from != nil {
 		origin = r.leadership.findFollower(from.Host)
@@ -55,6 +56,7 @@ func (r *Replica) Propose(entry *wire.Entry, from *Link) wire.RejectionReason {
 }
 
 func (r *Replica) appendAsLeader(entry *wire.Entry) {
+	r.leaveFastPath()
 	entry.Index = r.log.last + 1
 	entry.Term = r.state.Term
 	r.log.append(entry)

@@ -41,7 +41,8 @@ func (e *Environment) announceOrigins(b *sentBatch) {
 		}
 	}
 	for i := range b.records {
-		b.records[i].leadership.reads.exposed = b.records[i].last
+		reads := &b.records[i].leadership.reads
+		reads.exposed = max(reads.exposed, b.records[i].last)
 	}
 	for _, link := range b.links {
 		Send(e, link, wire.LaneData, &wire.Envelope{}, m)
@@ -59,7 +60,7 @@ func (e *Environment) reportOwnWrite(b *sentBatch) bool {
 	}
 	m := wire.BatchStored{BatchReport: wire.BatchReport{Number: b.number, Excluded: e.sender.excluded[:0]}, IsUnsealed: e.HasUnsealedWrite()}
 	for i := range b.records {
-		if record := &b.records[i]; !record.isCurrent() || !record.replica.IsVoter() {
+		if record := &b.records[i]; !record.isKnownWritten && (!record.isCurrent() || !record.replica.IsVoter()) {
 			m.Exclude(i)
 		}
 	}
@@ -75,8 +76,8 @@ func (e *Environment) reportOwnWrite(b *sentBatch) bool {
 // reportOwnWrites follows each write, and drops the batches that no longer need a report.
 func (e *Environment) reportOwnWrites() {
 	e.sender.unwritten.Filter(func(number *uint64) bool {
-		slot := e.sender.findSlot(*number)
-		return slot != nil && *slot != nil && !(*slot).isReported && !e.reportOwnWrite(*slot)
+		b := e.sender.findBatch(*number)
+		return b != nil && !b.isReported && !e.reportOwnWrite(b)
 	})
 }
 
@@ -101,7 +102,7 @@ func (e *Environment) shareAcknowledgement(b *receivedBatch, report wire.BatchSt
 	for _, link := range b.early.origins {
 		Send(e, link, wire.LaneData, &wire.Envelope{}, report)
 	}
-	b.countAcknowledgement(&report)
+	e.countAcknowledgement(b, &report)
 }
 
 // HandleBatchStored counts another voter's acknowledgement. One that overtakes its batch is dropped, and the
@@ -112,15 +113,15 @@ func (e *Environment) HandleBatchStored(from *Link, m wire.BatchStored) {
 		return
 	}
 	b.early.reporters = append(b.early.reporters, from)
-	if b.countAcknowledgement(&m) {
+	if e.countAcknowledgement(b, &m) {
 		e.commitRecords(b)
 	}
 }
 
 // countAcknowledgement reports whether report has completed the quorum of a record.
-func (b *receivedBatch) countAcknowledgement(report *wire.BatchStored) (hasCommitted bool) {
+func (e *Environment) countAcknowledgement(b *receivedBatch, report *wire.BatchStored) (hasCommitted bool) {
 	for i := 0; i < len(b.records) && b.early.quorum > 0; i++ {
-		if record := &b.records[i]; report.Includes(i) {
+		if record := &b.records[i]; report.Includes(i) && (!b.isOwn() || record.batch != nil) {
 			if record.storedCount++; !report.IsUnsealed {
 				record.sealedCount++
 			}
@@ -128,6 +129,9 @@ func (b *receivedBatch) countAcknowledgement(report *wire.BatchStored) (hasCommi
 			if int(record.sealedCount) == b.early.quorum || int(record.storedCount) == b.early.quorum+1 {
 				record.markCommitted()
 				hasCommitted = true
+				if b.isOwn() {
+					e.recordOwnCommit(b, i)
+				}
 			}
 		}
 	}

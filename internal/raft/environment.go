@@ -188,6 +188,7 @@ type Link struct {
 	window, largeWindow linkWindow
 	isDiskFull          bool
 	speaksProtocol6     bool
+	answeredAt          time.Duration // when the latest wire.BatchDurable arrived
 	batchAt             time.Duration // when the latest wire.Batch arrived
 	// awaitedBatchEnd is the number of the first batch whose commit no read on the peer is known to wait for.
 	awaitedBatchEnd uint64

@@ -2,34 +2,47 @@ package raft
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// hotState is all that a record touches of a follower in the steady state. It takes one cache line, in one array for
+// hotState is all that a record touches of a replica in the steady state. It takes one cache line, in one array for
 // the host, where a Replica with its queues takes dozens.
 //
 // While a replica is on the fast path, its log continues outside it:
 //
 //	Replica.log.last <= (bypassed records) <= bypassed < (deferred records) <= last
 //
-// Bypassed records are durable and committed, and have gone straight to the state machine. To the replica, both kinds
+// Bypassed records are durable and committed, and have gone straight to the state machine. So have the first deferred ones,
+// if they are committed. To the replica, both kinds
 // are appends that are still on their way. Since the host has acknowledged them, the replica must take them over with
 // leaveFastPath before it votes, campaigns, or changes its term, its id or its log. Votes and campaigns do so through
 // getLastPosition, and assertFastPath checks the rest before anything is written.
 type hotState struct {
-	leader         *Link // nil unless the replica is on the fast path
+	leader         *Link // nil unless the replica follows on the fast path
 	term           uint64
 	last, bypassed uint64
 	oldest, newest *receivedRecord // of the deferred records
 	replica        *Replica
 	// bypassedBytes approximates the size of the entries that the replica has not adopted yet.
 	bypassedBytes uint32
-	// canBypass says that the state machine has been given every entry before oldest, and that nothing waits for its
-	// progress.
-	canBypass bool
+	// dispatchedCount is the number of entries in the deferred records that the state machine has been given.
+	dispatchedCount uint16
+	bypass          Bypass
 }
+
+// Bypass says which committed records may go straight to a state machine. Any but BypassNone requires that it has been
+// given every earlier entry, and that nothing waits for its progress.
+type Bypass uint8
+
+// The values of a Bypass.
+const (
+	BypassNone Bypass = iota
+	BypassDurable
+	BypassAll
+)
 
 // BypassedRecord is a record that goes from its batch to the state machine of the replica with Slot.
 type BypassedRecord struct {
@@ -55,7 +68,16 @@ func (h *hotState) deferRecord(b *receivedBatch, record *receivedRecord) {
 		h.newest.next = record
 	}
 	h.newest = record
-	h.last = record.last
+}
+
+// dispatchRecord counts the deferred record as given to the state machine, and reports false if it is not the next one.
+func (h *hotState) dispatchRecord(record *receivedRecord) bool {
+	count := record.last + 1 - h.oldest.first
+	if record.first != h.oldest.first+uint64(h.dispatchedCount) || count > math.MaxUint16 {
+		return false
+	}
+	record.isDispatched, h.dispatchedCount = true, uint16(count)
+	return true
 }
 
 func (h *hotState) dropOldest() {
@@ -72,6 +94,7 @@ func (h *hotState) dropOldest() {
 func (h *hotState) bypassOldest() {
 	record := h.oldest
 	h.bypassed = record.last
+	h.dispatchedCount -= uint16(record.last + 1 - record.first)
 	h.bypassedBytes += record.end - record.start + uint32(record.last+1-record.first)*wire.EntryOverheadBytes
 	h.dropOldest()
 }
@@ -98,9 +121,9 @@ func (r *Replica) assignSlot() {
 
 func (r *Replica) getHotState() *hotState { return &r.environment.receiver.hotStates[r.slot] }
 
-// EnterFastPath lets the host defer the replica's records, if it is a follower in the steady state. canBypass says that
-// its state machine has been given the committed entries, and may get further ones without a Flush.
-func (r *Replica) EnterFastPath(canBypass bool) {
+// EnterFastPath lets the host defer the replica's records, if it is in the steady state. bypass says which entries its
+// state machine, which has been given the committed ones, may get without a Flush.
+func (r *Replica) EnterFastPath(bypass Bypass) {
 	if !r.isOnFastPath && !r.canEnterFastPath() {
 		return
 	}
@@ -109,24 +132,39 @@ func (r *Replica) EnterFastPath(canBypass bool) {
 		r.isOnFastPath = true
 		*hot = hotState{leader: r.following.leader, term: r.state.Term, last: r.log.last, replica: r}
 	}
-	hot.canBypass = canBypass && r.commit == r.log.last
+	if hot.bypass = bypass; r.commit != r.log.last {
+		hot.bypass = BypassNone
+	}
+}
+
+// IsOnFastPath reports whether the replica's commands need no Flush.
+func (r *Replica) IsOnFastPath() bool { return r.isOnFastPath }
+
+// checkFastPath leaves the fast path if one of its conditions has ended.
+func (r *Replica) checkFastPath() {
+	if r.isOnFastPath && !r.canStayOnFastPath() {
+		r.leaveFastPath()
+	}
 }
 
 func (r *Replica) canEnterFastPath() bool {
 	// Deferred records are written and acknowledged without the replica, so nothing of it may have to precede them.
 	hasNothingToWrite := r.log.submitted == r.log.last && r.IsStateDurable()
+	if r.leadership != nil {
+		return hasNothingToWrite && !r.ExceedsEvictionThreshold() && r.canLeaderEnterFastPath() && r.IsVoter()
+	}
 	return r.canStayOnFastPath() && hasNothingToWrite && r.log.lastTerm == r.state.Term && r.campaign == nil &&
 		r.following.refusedBytes == 0 && r.IsVoter()
 }
 
 func (r *Replica) canStayOnFastPath() bool {
-	return r.following.leader != nil && !r.ExceedsEvictionThreshold()
+	return (r.following.leader != nil || r.leadership != nil && r.canLeaderStayOnFastPath()) && !r.ExceedsEvictionThreshold()
 }
 
 // StopBypass makes further entries pass through the log, until the next EnterFastPath.
 func (r *Replica) StopBypass() {
 	if r.isOnFastPath {
-		r.getHotState().canBypass = false
+		r.getHotState().bypass = BypassNone
 	}
 }
 
@@ -138,19 +176,36 @@ func (r *Replica) TakeBypassed() uint64 {
 	return index
 }
 
-// adoptBypassed extends the log over the bypassed records.
+// adoptBypassed extends the log over the records that the state machine has been given.
 func (r *Replica) adoptBypassed() {
 	if !r.isOnFastPath {
 		return
 	}
-	if hot := r.getHotState(); hot.bypassed > r.log.last {
+	hot := r.getHotState()
+	if hot.bypassed > r.log.last {
 		r.bypassed = hot.bypassed
 		r.log.skipTo(hot.bypassed, int(hot.bypassedBytes))
 		hot.bypassedBytes = 0
 		r.following.acknowledged = r.log.last
-		r.recordLeaderCommit(r.log.last)
-		r.recordLeaderContact(hot.leader.batchAt)
+		r.recordRecordCommit(r.log.last)
 	}
+	if hot.dispatchedCount > 0 {
+		r.bypassed = hot.oldest.first + uint64(hot.dispatchedCount) - 1
+		hot.dispatchedCount = 0
+		r.expandRecords(r.bypassed)
+	} else if r.leadership != nil {
+		r.updateFollowers()
+	}
+}
+
+// recordRecordCommit raises the commit index to last, which ends a record that the log has taken over.
+func (r *Replica) recordRecordCommit(last uint64) {
+	if r.leadership != nil {
+		r.raiseCommit(last)
+		return
+	}
+	r.recordLeaderCommit(last)
+	r.recordLeaderContact(r.getHotState().leader.batchAt)
 }
 
 // GetStreamedIndexes returns the last index and the commit index, with the records that the replica has yet to adopt.
@@ -159,7 +214,14 @@ func (r *Replica) GetStreamedIndexes() (last, commit uint64) {
 		return r.log.last, r.commit
 	}
 	hot := r.getHotState()
-	return hot.last, max(hot.bypassed, r.commit)
+	commit = max(hot.bypassed, r.commit)
+	if hot.dispatchedCount > 0 {
+		commit = hot.oldest.first + uint64(hot.dispatchedCount) - 1
+	}
+	if r.leadership != nil {
+		commit = max(commit, r.leadership.path.commit)
+	}
+	return hot.last, commit
 }
 
 // expandRecords moves the deferred records that start at or before index into the log.
@@ -172,12 +234,18 @@ func (r *Replica) expandRecords(index uint64) {
 	if hot.oldest == nil || hot.oldest.first > index {
 		return
 	}
-	hot.canBypass = false
-	r.recordLeaderContact(hot.leader.batchAt)
+	hot.bypass = BypassNone
+	if r.leadership == nil {
+		r.recordLeaderContact(hot.leader.batchAt)
+	}
 	// Once the replica has entries to write, later records must not reach the disk ahead of them.
 	for hot.oldest != nil && (hot.oldest.first <= index || r.log.submitted < r.log.last) {
 		r.expandRecord(hot.oldest)
 		hot.dropOldest()
+	}
+	if r.leadership != nil {
+		r.leadership.path.hasNewAnswers = true
+		r.updateFollowers()
 	}
 	if r.log.submitted < r.log.last {
 		r.leaveFastPath()
@@ -204,14 +272,25 @@ func (r *Replica) expandRecord(record *receivedRecord) {
 		r.log.durable = r.log.last
 		f.acknowledged = r.log.last
 	}
+	if record.commit != commitUnknown {
+		r.recordRecordCommit(record.last)
+	}
 }
 
 // leaveFastPath makes the replica's own state complete.
 func (r *Replica) leaveFastPath() {
-	if r.isOnFastPath {
-		r.expandRecords(maxIndex)
-		r.isOnFastPath = false
-		*r.getHotState() = hotState{replica: r}
+	// The expansion may itself leave the fast path.
+	if r.expandRecords(maxIndex); !r.isOnFastPath {
+		return
+	}
+	if r.leadership != nil {
+		r.leadership.path.hasNewAnswers = true
+		r.updateFollowers()
+	}
+	r.isOnFastPath = false
+	*r.getHotState() = hotState{replica: r}
+	if r.leadership != nil {
+		r.leaveLeaderPath(r.takeWaitingEntries())
 	}
 }
 
@@ -222,24 +301,25 @@ func (r *Replica) getLastPosition() wire.Position {
 	return wire.Position{Index: r.log.last, Term: r.log.lastTerm}
 }
 
-// assertFastPath checks that the replica is still the follower for which its records were deferred, and that they still
+// assertFastPath checks that the replica is still the follower or the leader for which its records were deferred, and that they still
 // continue its log.
 func (r *Replica) assertFastPath() bool {
 	if !r.isOnFastPath {
 		return true
 	}
 	hot := r.getHotState()
-	next := hot.last + 1
+	next := r.getNextRecordIndex()
 	if hot.oldest != nil {
 		next = hot.oldest.first
 	}
-	isSameFollower := hot.term == r.state.Term && r.IsVoter() && r.campaign == nil && r.leadership == nil
-	if isSameFollower && r.log.lastTerm == hot.term && max(r.log.last, hot.bypassed)+1 == next {
+	isSameVoter := hot.term == r.state.Term && r.IsVoter() && r.campaign == nil && (r.leadership == nil) == (hot.leader != nil)
+	if isSameVoter && r.log.lastTerm == hot.term && max(r.log.last, hot.bypassed)+1 == next {
 		return true
 	}
 	cause := fmt.Errorf("the records of term %d from index %d do not continue the replica's term %d and last index %d",
 		hot.term, next, r.state.Term, r.log.last)
 	// The halt would take them over.
+	r.takeWaitingEntries()
 	for hot.oldest != nil {
 		hot.dropOldest()
 	}

@@ -13,6 +13,7 @@ type leadership struct {
 	startedAt  time.Duration
 	firstIndex uint64 // of this term's first entry
 	followers  []*follower
+	path       leaderPath
 	streaming  streaming
 	sealing    leaderSealing
 	// committedMembership is the membership at the commit index when followers was last refreshed.
@@ -72,6 +73,7 @@ func (r *Replica) becomeLeader() {
 }
 
 func (r *Replica) endLeadership() {
+	r.leaveFastPath()
 	r.sealStream()
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
@@ -91,6 +93,7 @@ func (r *Replica) Resign() {
 	if l == nil {
 		return
 	}
+	r.leaveFastPath()
 	r.sealStream()
 	if successor := r.selectSuccessor(); successor != nil && successor.next > r.log.last && !r.isLate(successor) {
 		r.sendTimeoutNow(successor)
@@ -187,6 +190,11 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 func (r *Replica) tickLeader() {
 	e := r.environment
 	l := r.leadership
+	// A lost batch is noticed, and repaired, only by a replica that has its entries.
+	if r.adoptBypassed(); r.isOnFastPath && r.getHotState().last > r.log.last {
+		r.leaveFastPath()
+	}
+	defer r.checkFastPath()
 	if e.Now-l.startedAt >= e.ElectionTimeout && e.Now >= e.ResumeAt && !r.hasRecentQuorum() {
 		r.Resign()
 		return

@@ -196,12 +196,12 @@ func (r *Replica) checkTerm(from *Link, check *wire.TermCheck) wire.TermResult {
 		check.MembershipIndex != r.membership.Position.Index {
 		return wire.TermResult{}
 	}
-	index := r.getReadIndex()
-	if index > r.commit {
+	index, commit := r.getReadIndex(), max(r.commit, l.path.commit)
+	if index > commit {
 		f.awaitedCommit = max(f.awaitedCommit, index)
 		from.awaitedBatchEnd = r.environment.sender.nextNumber
 	}
-	return wire.TermResult{Status: wire.TermLed, Commit: r.commit, Index: index}
+	return wire.TermResult{Status: wire.TermLed, Commit: commit, Index: index}
 }
 
 // HandleReadAnswer counts the results in m. It reports false if m is malformed.

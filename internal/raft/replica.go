@@ -192,9 +192,7 @@ func (r *Replica) Flush() {
 	if r.haltErr != nil || !r.assertFastPath() || !r.assertMonotonic() {
 		return
 	}
-	if r.isOnFastPath && !r.canStayOnFastPath() {
-		r.leaveFastPath()
-	}
+	r.checkFastPath()
 	if r.campaign != nil {
 		r.advanceCampaign()
 	}

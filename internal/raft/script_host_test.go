@@ -105,7 +105,11 @@ func (h *scriptHost) flushReplica() {
 	h.environment.ReportCommits()
 	h.environment.SealBatches()
 	if h.usesBatches {
-		r.EnterFastPath(r.applied == r.commit)
+		bypass := BypassNone
+		if r.applied == r.commit {
+			bypass = BypassAll
+		}
+		r.EnterFastPath(bypass)
 	}
 }
 

@@ -33,7 +33,9 @@ type sealing struct {
 
 type quorumWatch struct {
 	sentRecord
-	since time.Duration
+	// batchNumber is set instead of sentRecord for the deferred records of a batch.
+	batchNumber uint64
+	since       time.Duration
 }
 
 // leaderSealing is a leadership's part.
@@ -123,22 +125,31 @@ func (r *Replica) watchFastQuorum(indexes *quorumIndexes) {
 	l.sealing.fastIndex = indexes.fast
 	if indexes.majority > max(indexes.fast, l.sealing.watchedIndex) && !r.isSoleVoter {
 		l.sealing.watchedIndex = indexes.majority
-		e.sealing.watches.Push(quorumWatch{sentRecord{replica: r, leadership: l, last: indexes.majority}, e.Now})
+		e.sealing.watches.Push(quorumWatch{sentRecord: sentRecord{replica: r, leadership: l, last: indexes.majority}, since: e.Now})
 	}
 }
 
 // CheckFastQuorums asks for seals where a fast quorum is overdue. It follows the flushes of every step.
 func (e *Environment) CheckFastQuorums() {
 	for watches := &e.sealing.watches; watches.GetLength() > 0; watches.Drop(1) {
-		w := &watches.GetItems()[0]
-		if !w.isCurrent() || w.leadership.sealing.fastIndex >= w.last || w.replica.computeQuorumIndexes().fast >= w.last {
-			continue
-		}
-		if e.Now < w.since+e.FastQuorumTimeout {
+		switch w := &watches.GetItems()[0]; {
+		case !e.lacksFastQuorum(w):
+		case e.Now < w.since+e.FastQuorumTimeout:
 			return
+		case w.replica == nil:
+			e.sender.findBatch(w.batchNumber).requestBatchSeals()
+		default:
+			w.replica.requestSeals(w.last)
 		}
-		w.replica.requestSeals(w.last)
 	}
+}
+
+func (e *Environment) lacksFastQuorum(w *quorumWatch) bool {
+	if w.replica == nil {
+		b := e.sender.findBatch(w.batchNumber)
+		return b != nil && b.countCopies() <= b.quorumCount+1
+	}
+	return w.isCurrent() && w.leadership.sealing.fastIndex < w.last && w.replica.computeQuorumIndexes().fast < w.last
 }
 
 // GetFastQuorumDeadline returns the time at which CheckFastQuorums must run.

@@ -14,9 +14,15 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	if envelope.Kind == wire.KindAppendResponse && envelope.To == r.state.Replica && r.leadership != nil {
 		f := r.acceptFollower(from, envelope)
 		m := wire.DecodeAppendResponse(body)
+		if r.adoptBypassed(); m.Match > r.log.last {
+			r.leaveFastPath()
+		}
 		return f == nil || body.Err() != nil || r.handleAppendResponse(f, m)
 	}
 	if envelope.Kind != wire.KindHeartbeat && envelope.Kind != wire.KindHeartbeatResponse {
+		if r.leadership != nil {
+			r.leaveFastPath()
+		}
 		r.step(from, envelope, body)
 		return true
 	}
@@ -25,6 +31,9 @@ func (r *Replica) Step(from *Link, envelope *wire.Envelope, body *wire.Decoder) 
 	commit := r.commit
 	before := r.following
 	r.step(from, envelope, body)
+	if r.leadership != nil {
+		r.checkFastPath()
+	}
 	after := &r.following
 	return term != r.state.Term || commit != r.commit || !r.isSteady() || before.leader != after.leader ||
 		before.verified != after.verified || before.synchronized != after.synchronized

@@ -19,6 +19,7 @@ type stream struct {
 	// open is the batch that is being filled, or nil. encoded holds its records.
 	open    *sentBatch
 	encoded []byte
+	waiting waitingEntries
 	// peakBytes is the size of the largest batch since the last tick.
 	peakBytes int
 	// isRetired says that the stream is no longer in batchSender.streams.
@@ -190,6 +191,10 @@ func (e *Environment) sealBatch(s *stream) {
 
 // SealBatches sends the open batches.
 func (e *Environment) SealBatches() {
+	for _, s := range e.sender.chained {
+		e.sealWaitingEntries(s)
+	}
+	e.sender.chained = e.sender.chained[:0]
 	for _, s := range e.sender.opened {
 		e.sealBatch(s)
 	}
@@ -203,15 +208,15 @@ func (e *Environment) TickBatches() {
 			e.sealBatch(s) // a record that joined it after its expiry would stay in undecidedCount
 		}
 	}
-	e.sender.expireBatches(e.Now - e.ElectionTimeout)
+	e.expireSentBatches(e.Now - e.ElectionTimeout)
 	e.reportOwnWrites()
 	e.receiver.expireBatches(e.Now - e.ElectionTimeout)
 	e.buffers.dropUnused()
 	e.sealing.watches.Shrink()
 	maps.DeleteFunc(e.sender.streams, func(_ string, s *stream) bool {
-		s.isRetired = s.peakBytes == 0 && s.open == nil
+		s.isRetired = s.peakBytes == 0 && s.open == nil && len(s.waiting.entries) == 0
 		if s.isRetired {
-			s.encoded = nil
+			s.encoded, s.waiting, e.sender.chainEntries = nil, waitingEntries{}, nil
 		}
 		s.peakBytes = 0
 		return s.isRetired

@@ -16,6 +16,8 @@ type batchSender struct {
 	streams map[string]*stream
 	// opened lists the streams that have opened a batch in the current step.
 	opened []*stream
+	// chained lists the streams with waiting entries.
+	chained []*stream
 	// sent holds consecutive batches, up to the one before nextNumber. A finished one is nil.
 	sent       fifo.Queue[*sentBatch]
 	nextNumber uint64
@@ -29,8 +31,9 @@ type batchSender struct {
 	postponed []*Link
 	spare     []*sentBatch
 	// The remaining fields are scratch space.
-	excluded []byte
-	origins  []wire.HostID
+	excluded     []byte
+	origins      []wire.HostID
+	chainEntries []wire.Entry
 }
 
 type sentBatch struct {
@@ -49,19 +52,30 @@ type sentBatch struct {
 	// committedCount is the number of leading records that are known to be committed.
 	committedCount int
 	isReported     bool
+	// own holds the deferred records until the batch is reported. windowBytes, their size, is charged to each link that
+	// has not answered.
+	own               *receivedBatch
+	windowBytes       int
+	isOwnBatchWritten bool
 }
 
 type sentRecord struct {
 	replica    *Replica
 	leadership *leadership
 	last       uint64
+	// wasDeferred says that the record was sent on the fast path, in the leaderPath.epoch epoch. The two other flags are set
+	// only while it is deferred. They remain true if its leadership ends.
+	epoch                                         uint32
+	wasDeferred, isKnownCommitted, isKnownWritten bool
 }
 
 // isCurrent reports whether the leadership that sent s continues.
 func (s *sentRecord) isCurrent() bool { return s.replica.leadership == s.leadership }
 
 // isCommitted is false after a step-down, since another leader's entry may have committed at the index of s.
-func (s *sentRecord) isCommitted() bool { return s.isCurrent() && s.replica.commit >= s.last }
+func (s *sentRecord) isCommitted() bool {
+	return s.isKnownCommitted || s.isCurrent() && s.replica.commit >= s.last
+}
 
 func (s *batchSender) openBatch(target *stream, now time.Duration) *sentBatch {
 	b := takeSpare(&s.spare)
@@ -92,31 +106,51 @@ func (s *batchSender) findSlot(number uint64) **sentBatch {
 	return nil
 }
 
+// findBatch returns the unfinished batch with number, or nil.
+func (s *batchSender) findBatch(number uint64) *sentBatch {
+	if slot := s.findSlot(number); slot != nil {
+		return *slot
+	}
+	return nil
+}
+
 // HandleBatchDurable gives each replica the AppendResponse that m stands for.
 func (e *Environment) HandleBatchDurable(from *Link, m wire.BatchDurable) {
-	slot := e.sender.findSlot(m.Number)
-	if slot == nil || *slot == nil || !slices.Contains((*slot).links, from) {
+	b := e.sender.findBatch(m.Number)
+	if b == nil || !slices.Contains(b.links, from) {
 		return
 	}
-	b := *slot
 	if b.answers == 0 {
 		e.sender.answered.Push(b)
 	}
-	b.answers |= 1 << slices.Index(b.links, from)
+	linkIndex := slices.Index(b.links, from)
+	isFirstAnswer := b.answers&(1<<linkIndex) == 0
+	b.answers |= 1 << linkIndex
+	from.answeredAt = e.Now
 	b.hasUnsealedAnswer = b.hasUnsealedAnswer || m.IsUnsealed
 	for i := range b.records {
 		record := &b.records[i]
-		if !m.Includes(i) || !record.isCurrent() {
+		if !m.Includes(i) {
+			continue
+		}
+		if path := &record.leadership.path; record.wasDeferred && record.epoch == path.epoch {
+			path.recordAnswer(linkIndex, record.last, m.IsUnsealed)
 			continue
 		}
 		f := record.leadership.findFollower(from.Host)
-		if f == nil || b.number < f.firstBatch {
+		if !record.isCurrent() || f == nil || b.number < f.firstBatch {
 			continue
 		}
 		f.contactAt = e.Now
 		response := wire.AppendResponse{Match: record.last, CanApply: f.canApply, IsUnsealed: m.IsUnsealed}
 		if r := record.replica; r.handleAppendResponse(f, response) {
 			r.requestFlush()
+		}
+	}
+	if isFirstAnswer && b.windowBytes > 0 {
+		e.releaseWindow(&from.window, b.windowBytes)
+		if e.countOwnAnswer(b, (*wire.BatchStored)(&m)) {
+			e.commitRecords(b.own)
 		}
 	}
 	e.sender.releaseIfFinished(b)
@@ -134,7 +168,9 @@ func (s *batchSender) releaseIfFinished(b *sentBatch) {
 }
 
 // isUnwritten reports whether the leader has yet to store s itself.
-func (s sentRecord) isUnwritten() bool { return s.isCurrent() && s.replica.log.durable < s.last }
+func (s sentRecord) isUnwritten() bool {
+	return !s.isKnownWritten && s.isCurrent() && s.replica.log.durable < s.last
+}
 
 // isDecided reports whether b has committed, or has all that it should need for that. So no group holds up another.
 func (e *Environment) isDecided(b *sentBatch) bool {
@@ -168,6 +204,7 @@ func (e *Environment) ReportCommits() {
 }
 
 func (e *Environment) reportCommit(b *sentBatch) {
+	b.closeOwnBatch()
 	report := wire.BatchReport{Number: b.number, Excluded: e.sender.excluded[:0]}
 	for i := b.committedCount; i < len(b.records); i++ {
 		if record := &b.records[i]; !record.isCommitted() {
@@ -211,15 +248,29 @@ func (e *Environment) SendPostponedMessages() {
 	e.sender.postponed = e.sender.postponed[:0]
 }
 
-func (s *batchSender) expireBatches(cutoff time.Duration) {
+func (e *Environment) expireSentBatches(cutoff time.Duration) {
+	s := &e.sender
 	isExpired := func(b *sentBatch) bool { return b == nil || b.sentAt < cutoff }
 	for s.sent.GetLength() > 0 && isExpired(s.sent.GetItems()[0]) {
-		if b := s.sent.GetItems()[0]; b != nil && !b.isReported {
-			s.undecidedCount -= len(b.records)
+		if b := s.sent.GetItems()[0]; b != nil {
+			e.abandonBatch(b)
 		}
 		s.sent.Drop(1)
 	}
 	s.answered.Filter(func(b **sentBatch) bool { return !isExpired(*b) })
 	s.spare = slices.DeleteFunc(s.spare, isExpired)
 	s.sent.Shrink()
+}
+
+// abandonBatch stops waiting for the answers to b.
+func (e *Environment) abandonBatch(b *sentBatch) {
+	if !b.isReported {
+		e.sender.undecidedCount -= len(b.records)
+	}
+	b.closeOwnBatch()
+	for i, link := range b.links {
+		if b.answers&(1<<i) == 0 {
+			e.releaseWindow(&link.window, b.windowBytes)
+		}
+	}
 }

@@ -17,6 +17,7 @@ func (r *Replica) ShouldForward() bool { return r.CanForward() && !r.isLeaderSus
 func (r *Replica) HandleSuspicion(link *Link) bool {
 	switch {
 	case r.leadership != nil:
+		r.leaveFastPath()
 		return r.handleFollowerSuspicion(link)
 	case r.timer.awaited == link && link.Suspected:
 		r.expireLeader()

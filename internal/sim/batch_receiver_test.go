@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -57,21 +58,28 @@ func TestReplicaWithNewIDAcknowledgesNoRecord(t *testing.T) {
 	})
 }
 
-func TestRecordIsAcknowledgedAndBypassedOnlyOnceDurable(t *testing.T) {
-	runBatchScript(t, getBatchSettings(3), func(s *script) {
-		s.getHost(3).disk.extraDelay = slowWriteTime
-		last := s.getLastIndex(1)
-		s.commitBatches(1)
-		s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch
-		s.commitBatches(1)
-		for index := last; index < last+2; index++ {
-			s.runFor(commitDelay / 2)
-			s.require(s.getApplied(3) == index && s.getMatch(3) == index,
-				"host 3 has applied %d and acknowledged %d, expected %d", s.getApplied(3), s.getMatch(3), index)
-			s.waitForWrite(3)
-		}
-		s.waitForApply(3, commitDelay)
-	})
+func TestRecordIsAcknowledgedAndReachesADatabaseOnlyOnceDurable(t *testing.T) {
+	for _, hasDatabases := range []bool{false, true} {
+		settings := getBatchSettings(3)
+		settings.hasDatabases = hasDatabases
+		t.Run(fmt.Sprintf("hasDatabases=%t", hasDatabases), func(t *testing.T) {
+			runBatchScript(t, settings, func(s *script) {
+				s.getHost(3).disk.extraDelay = slowWriteTime
+				last := s.getLastIndex(1)
+				s.commitBatches(1)
+				s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch
+				s.commitBatches(1)
+				for index := last; index < last+2; index++ {
+					s.runFor(commitDelay / 2)
+					s.require(s.getMatch(3) == index, "host 3 has acknowledged %d, expected %d", s.getMatch(3), index)
+					s.require(!hasDatabases || s.getApplied(3) == index, "host 3 has applied %d, expected %d", s.getApplied(3), index)
+					s.require(hasDatabases || s.getApplied(3) > last, "the state machine of host 3 waits for its disk")
+					s.waitForWrite(3)
+				}
+				s.waitForApply(3, commitDelay)
+			})
+		})
+	}
 }
 
 // Each write takes the entries of one replica, so those of the last group wait while later records arrive.

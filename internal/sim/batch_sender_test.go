@@ -19,7 +19,7 @@ func TestGroupsShareOneBatchAndOneReportOfEachKind(t *testing.T) {
 		s.waitForSuccess(calls...)
 		s.runFor(commitDelay)
 		bypassedCount := s.getBypassedCount() - earlierCount
-		s.require(bypassedCount == 4, "%d records bypass their replicas, expected 4", bypassedCount)
+		s.require(bypassedCount == 6, "%d records bypass their replicas, expected 6", bypassedCount)
 		s.waitForSuccess(s.submitRead(2), s.getReplica(3).propose(0))
 	})
 }

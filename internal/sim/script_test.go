@@ -126,11 +126,10 @@ func (s *script) getStats(id wire.HostID) *loop.Stats  { return s.getHost(id).pr
 func (s *script) getApplied(id wire.HostID) uint64 {
 	return s.getReplica(id).handle.AppliedIndex.Load()
 }
-func (s *script) getLastIndex(id wire.HostID) uint64 { return s.getRaft(id).GetLastIndex() }
-func (s *script) submitRead(id wire.HostID) *call    { return s.submitCall(id, request.KindRead) }
-func (s *script) getElectionCount() int              { return s.report.Counts["election"] }
-func (r *replica) getHostID() wire.HostID            { return r.process.host.id }
-func (c *call) getResult() *request.Result           { return c.request.GetResult() }
+func (s *script) submitRead(id wire.HostID) *call { return s.submitCall(id, request.KindRead) }
+func (s *script) getElectionCount() int           { return s.report.Counts["election"] }
+func (r *replica) getHostID() wire.HostID         { return r.process.host.id }
+func (c *call) getResult() *request.Result        { return c.request.GetResult() }
 
 func (s *script) submitCall(id wire.HostID, kind request.Kind) *call {
 	r := s.getReplica(id)
@@ -290,4 +289,12 @@ func (h *hold) getFramesTo(receiver wire.HostID) []heldFrame {
 // openWindow commits a burst through host, so that its admission window has room for the next one.
 func (s *script) openWindow(host wire.HostID, count int) {
 	s.waitForSuccess(s.proposeMany(host, count)...)
+}
+
+// getLastIndex includes the entries on a leader's fast path, but not a follower's deferred records.
+func (s *script) getLastIndex(id wire.HostID) uint64 {
+	if s.getRaft(id).IsLeader() {
+		return s.getStreamedIndex(id)
+	}
+	return s.getRaft(id).GetLastIndex()
 }
