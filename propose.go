@@ -104,6 +104,7 @@ func (g *Group) callUnclassified(ctx context.Context, call *request.Request) req
 	if call.Kind == request.KindPropose || call.Kind == request.KindStepDown || call.Kind == request.KindTransfer {
 		g.fenceByContext(ctx, call)
 	}
+	call.IsBlocking = true
 	g.replica.Submit(call)
 	return g.waitForResult(ctx, call)
 }

@@ -104,6 +104,8 @@ type Stats struct {
 	PendingBytes, LogMemoryBytes int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts. Concurrent reads of a group share one.
 	QueriedReads int64
+	// BlockedCallers is the number of goroutines that wait for a proposal or a read barrier.
+	BlockedCallers int64
 	// SessionValueBytes is the used part of [Config].MaxSessionValueBytes. SessionValuesEvicted counts the values that
 	// this limit has dropped.
 	SessionValueBytes    int64
@@ -165,7 +167,7 @@ func (h *Host) Stats() Stats {
 	budget := h.engine.Storage.GetBudget().GetStats()
 	stats := Stats{
 		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
-		PendingBytes: h.quota.Bytes.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
+		PendingBytes: h.quota.Bytes.Load(), BlockedCallers: h.quota.BlockedCount.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		QueriedReads: s.QueriedReads.Load(),
 		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		UnsealedSyncs:  s.UnsealedSyncs.Load(),

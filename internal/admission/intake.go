@@ -1,12 +1,20 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/request"
+)
 
 const (
 	// minIntakeBytes is about a thousand small proposals, which the loop takes in one pass.
 	minIntakeBytes = 384 << 10
+	// minBlockedCount is the number of blocked callers from which their goroutines may be what slows the host.
+	minBlockedCount = 4096
 	// intakePeriodDivisor gives the part of the election timeout between two decisions of an Intake.
 	intakePeriodDivisor = 32
+	// flightRiseDivisor keeps the onset of an overload from raising Intake.flightSeconds much.
+	flightRiseDivisor = 16
 )
 
 // Intake limits the proposals of all groups of a host that is short of CPU time. Windows cannot: each of many groups may
@@ -17,16 +25,19 @@ type Intake struct {
 	// takenBytes is HostLoad.takenBytes at periodStart, and bytesPerSecond the mean rate of the dispatches.
 	takenBytes     int
 	bytesPerSecond float64
-	// backlogSince is the first of the consecutive decisions that found a long backlog, or zero.
-	backlogSince time.Duration
+	// flightSeconds is the time from dispatch to Apply without the overload. The measured one includes the waits for CPU
+	// time, so a limit that followed it would admit ever more callers, and keep those waits long.
+	flightSeconds        float64
+	backlog, manyCallers conditionTimer
 	// overloadedUntil is the end of the limit, unless refusals or the backlog extend it.
 	overloadedUntil time.Duration
 }
 
 // Update sets the intake limit of quota. queuedBytes is the size of the calls that the loop has not yet taken.
-// isSaturated says that the loop is very busy.
+// isSaturated says that the host is short of CPU time.
 //
-// Calls that wait for a leader are no backlog, and nor are those in flight, however long the links are.
+// Calls that wait for a leader are no backlog, and nor are those in flight, however long the links are. Blocked
+// callers count wherever their calls wait, and their burst may last less long.
 func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, load *HostLoad, queuedBytes int, isSaturated bool) {
 	elapsed := now - i.periodStart
 	if elapsed < electionTimeout/intakePeriodDivisor {
@@ -38,18 +49,63 @@ func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, lo
 	i.periodStart, i.takenBytes = now, load.takenBytes
 	allowedBytes := max(int(i.bytesPerSecond*(electionTimeout/queueingDelayDivisor).Seconds()), minIntakeBytes)
 
-	hasBacklog := (isSaturated || queuedBytes > 0) && queuedBytes+load.BacklogBytes > 2*allowedBytes
-	if !hasBacklog {
-		i.backlogSince = 0
-	} else if i.backlogSince == 0 {
-		i.backlogSince = now
+	if now >= i.overloadedUntil || !isSaturated {
+		i.flightSeconds = min(float64(load.usedBytes)/(i.bytesPerSecond+1), i.flightSeconds+elapsed.Seconds()/flightRiseDivisor)
 	}
-	if quota.TakeIntakeRefusal() || hasBacklog && now-i.backlogSince >= burstDuration {
+	flightBytes := int(i.bytesPerSecond * i.flightSeconds)
+
+	hasBacklog := (isSaturated || queuedBytes > 0) && queuedBytes+load.BacklogBytes > 2*allowedBytes
+	hasManyCallers := isSaturated && quota.BlockedCount.Load() > minBlockedCount &&
+		int(quota.Bytes.Load()) > flightBytes+2*allowedBytes
+	isBacklogLasting := i.backlog.update(now, hasBacklog, burstDuration)
+	areCallersLasting := i.manyCallers.update(now, hasManyCallers, electionTimeout/queueingDelayDivisor)
+	if takeFlag(&quota.hasIntakeRefusal) || isBacklogLasting || areCallersLasting {
 		i.overloadedUntil = now + burstDuration
 	}
 	if now < i.overloadedUntil {
-		quota.SetIntakeLimit(load.usedBytes + allowedBytes)
+		quota.setIntakeLimit(min(flightBytes, load.usedBytes) + allowedBytes)
 	} else {
-		quota.SetIntakeLimit(0)
+		quota.setIntakeLimit(0)
 	}
+}
+
+// conditionTimer holds the first of the consecutive times at which a condition was true, or zero.
+type conditionTimer struct{ since time.Duration }
+
+// update reports whether the condition, which isTrue at now, has lasted for minDuration.
+func (t *conditionTimer) update(now time.Duration, isTrue bool, minDuration time.Duration) bool {
+	if !isTrue {
+		t.since = 0
+	} else if t.since == 0 {
+		t.since = now
+	}
+	return isTrue && now-t.since >= minDuration
+}
+
+// setIntakeLimit limits the bytes of all groups' proposals, or lifts the limit if limitBytes is zero.
+func (h *HostQuota) setIntakeLimit(limitBytes int) {
+	if limitBytes == 0 && h.intakeLimitBytes.Load() == 0 {
+		return
+	}
+	h.intakeLimitBytes.Store(int64(limitBytes))
+	for priority := range h.refusedBytes {
+		peak := &h.refusedBytes[priority]
+		peak.Store(min(peak.Load()*3/4, int64(limitBytes)))
+	}
+}
+
+// checkIntake reports whether a group that holds ownBytes of the intake may add a proposal of size.
+func (h *HostQuota) checkIntake(limitBytes int, priority request.Priority, ownBytes, size int) bool {
+	totalBytes, peak := int(h.usage.intakeBytes[priority].Load()), &h.refusedBytes[priority]
+	// After the limit has fallen, there is no free room until the large groups have drained.
+	peakBytes := int(peak.Load())
+	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < limitBytes+peakBytes*3/2
+	if isSmall || isWithinShare(limitBytes, max(int(h.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
+		return true
+	}
+	if ownBytes > peakBytes {
+		peak.Store(int64(ownBytes))
+	}
+	setFlag(&h.hasIntakeRefusal)
+	return false
 }

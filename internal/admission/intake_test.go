@@ -48,7 +48,7 @@ func TestIntakeLimitsOnlyALastingBacklogOfABusyHost(t *testing.T) {
 
 func TestIntakeLimitFollowsTheRateAndLastsAsLongAsItRefuses(t *testing.T) {
 	h := intakeHost{quota: HostQuota{LimitBytes: 1 << 30}, load: HostLoad{usedBytes: 5_000_000}}
-	if limit := h.runFor(3*time.Second, 1<<30, true); limit < 5_600_000 || limit > 5_650_000 {
+	if limit := h.runFor(10*time.Second, 1<<30, false); limit < 5_600_000 || limit > 5_650_000 {
 		t.Errorf("the limit is %d, expected the 5,000,000 bytes in flight and the 625,000 of ET/16", limit)
 	}
 	group := GroupQuota{Host: &h.quota}
@@ -60,5 +60,36 @@ func TestIntakeLimitFollowsTheRateAndLastsAsLongAsItRefuses(t *testing.T) {
 	}
 	if limit := h.runFor(300*time.Millisecond, 0, true); limit != 0 {
 		t.Errorf("the limit is %d after the last refusal, expected none", limit)
+	}
+}
+
+func TestBlockedCallersOfASaturatedHostAreLimitedEarlyAndStayLimited(t *testing.T) {
+	for _, isBlocking := range []bool{false, true} {
+		h := intakeHost{quota: HostQuota{LimitBytes: 1 << 30}, load: HostLoad{usedBytes: 100_000}}
+		h.runFor(2*time.Second, 0, true)
+		group := GroupQuota{Host: &h.quota}
+		for range 20_000 {
+			group.Charge(&request.Request{IsBlocking: isBlocking}, false)
+		}
+		h.load.usedBytes = int(h.quota.Bytes.Load()) // they wait for CPU time after their dispatch
+		if limit := h.runFor(120*time.Millisecond, 0, true); limit != 0 != isBlocking {
+			t.Errorf("the limit is %d with isBlocking = %t", limit, isBlocking)
+		}
+		if limit := h.runFor(time.Minute, 0, true); limit > 1<<20 {
+			t.Errorf("the limit has followed the latency to %d bytes, expected about 800,000", limit)
+		}
+	}
+}
+
+func TestFallingIntakeLimitRefusesOnlyLargeGroups(t *testing.T) {
+	host := &HostQuota{LimitBytes: 1 << 30}
+	host.GroupCount.Store(1000)
+	flooded, busy := GroupQuota{Host: host}, GroupQuota{Host: host}
+	host.setIntakeLimit(8 << 20)
+	fillQuota(&flooded, &request.Request{})
+	host.setIntakeLimit(4 << 20)
+	fillQuota(&flooded, &request.Request{})
+	if count := len(fillQuota(&busy, &request.Request{})); count < 1000 {
+		t.Errorf("a group beside the flood was refused after %d calls, expected at least 1,000", count)
 	}
 }

@@ -29,12 +29,55 @@ type logShare struct {
 	sampledLogBytes              int
 	// These are decaying sums of the bytes of the window, its group and its host.
 	windowBytes, groupBytes, hostBytes float64
+	// leastLatency is the least commit latency since the last proposal that the window has not queued behind others. The
+	// host's estimates of the base latency would not do, because a flood raises them. If the base has really risen, the
+	// window shrinks until it has measured it again.
+	leastLatency time.Duration
 }
 
 // countProposal takes the argument of Window.Take.
 func (s *logShare) countProposal(size int) {
 	s.proposalCount++
 	s.proposalBytes += max(size-request.GetSize(nil), 0) + entryHeaderBytes
+}
+
+// limitGainByShare returns gain, or a lower one if the window causes most of its host's log. It sets queueFactor.
+func (w *Window) limitGainByShare(now, electionTimeout time.Duration, c *Completion, gain float64) float64 {
+	w.queueFactor = 1
+	target := w.logShare.computeTarget(now, electionTimeout, c, w.Host.LogBytes)
+	if target == 0 {
+		return gain
+	}
+	usualDelay := float64(electionTimeout / queueingDelayDivisor)
+	// A short pause of any host exceeds the target many times, so it only halves the window.
+	shortGain := max(float64(target)/float64(c.CommitLatency+1), 0.5)
+	if shortGain < 1 {
+		w.shrunkAt = now
+	} else if now-w.shrunkAt < electionTimeout/burstDurationDivisor {
+		// Near the capacity, a jump after one quick commit would fill the queues for the next ones.
+		limit := float64(w.getLimit()) * (1 + float64(now-w.completedAt)/usualDelay)
+		shortGain = min(shortGain, limit/float64(max(c.Usage.WindowBytes, 1)))
+	}
+	if shortGain < gain {
+		w.queueFactor = max(usualDelay/float64(target+c.ApplyLatency), 1)
+	}
+	return min(gain, shortGain)
+}
+
+// computeTarget returns the commit latency that the window should aim for, or zero if the usual target suffices. All
+// groups wait in the queues before the commit, whereas the wait for Apply is the group's own.
+func (s *logShare) computeTarget(now, electionTimeout time.Duration, c *Completion, logBytes int) time.Duration {
+	if int(c.Usage.WindowBytes) <= max(unqueuedBytes, c.Size) || c.CommitLatency < s.leastLatency {
+		s.leastLatency = c.CommitLatency
+	}
+	usualDelay := electionTimeout / queueingDelayDivisor
+	weight := s.computeWeight(now, electionTimeout, c.Index, logBytes)
+	// On long links and slow disks, the usual delay adds little, and a burst needs the usual growth of its window.
+	if weight == 1 || !c.HasOtherGroups || s.leastLatency > usualDelay/2 {
+		return 0
+	}
+	// A proposal that just misses a write takes over twice the least latency, without any queue.
+	return s.leastLatency + max(time.Duration(weight*float64(usualDelay)), s.leastLatency*3/2)
 }
 
 // computeWeight returns the multiple of the usual queueing delay, at most 1, that the window may cause before the commit.

@@ -22,7 +22,9 @@ func TestWindowThatFillsTheLogAimsForAShortCommit(t *testing.T) {
 		"a slow Apply":               {logBytes: ownLogBytes, entryCount: proposalCount, isApplySlow: true},
 	} {
 		w := Window{Host: &HostLoad{}}
-		completion := Completion{CommitLatency: latency, HasOtherGroups: !test.isAlone}
+		// The flood has raised the host's estimate of the base latency.
+		completion := Completion{CommitLatency: latency, BaseLatency: latency, HasOtherGroups: !test.isAlone}
+		w.Complete(time.Hour, time.Second, Completion{CommitLatency: time.Millisecond})
 		if test.isApplySlow {
 			completion.CommitLatency, completion.ApplyLatency = time.Millisecond, latency
 		}
@@ -39,5 +41,24 @@ func TestWindowThatFillsTheLogAimsForAShortCommit(t *testing.T) {
 			t.Errorf("%s: the limit is %d after %d bytes took %v, expected less: %t",
 				name, w.getLimit(), usedBytes, latency, test.isShrinkExpected)
 		}
+	}
+}
+
+func TestWindowThatFillsTheLogRecoversOnSlowerLinks(t *testing.T) {
+	const latency, size = 100 * time.Millisecond, 1024
+	w := Window{Host: &HostLoad{}}
+	w.Complete(time.Hour, time.Second, Completion{Usage: Usage{1 << 20, 1 << 20}, CommitLatency: 0})
+	completion := Completion{CommitLatency: latency, BaseLatency: latency, FixedLatency: latency, Size: size, HasOtherGroups: true}
+	for round := range 10 {
+		for count := 0; count < 4096 && w.HasRoom(); count++ {
+			completion.Usage = w.Take(size)
+			w.Host.LogBytes += size
+			completion.Index++
+		}
+		w.Release(w.GetUsedBytes())
+		w.Complete(time.Hour+time.Duration(round+1)*latency, time.Second, completion)
+	}
+	if w.getLimit() < 1<<20 {
+		t.Errorf("the limit is %d after 10 round trips, expected at least 1 MiB", w.getLimit())
 	}
 }

@@ -29,6 +29,8 @@ const (
 type HostQuota struct {
 	LimitBytes        int
 	GroupCount, Bytes atomic.Int64
+	// BlockedCount is the number of those calls for which a goroutine waits.
+	BlockedCount atomic.Int64
 	// LimitedGroupCount is the number of groups that admit less than their share of LimitBytes.
 	LimitedGroupCount atomic.Int64
 	Refusals          atomic.Uint64
@@ -39,6 +41,8 @@ type HostQuota struct {
 	// intakeLimitBytes, unless it is zero, limits each element of usage.intakeBytes.
 	intakeLimitBytes atomic.Int64
 	hasIntakeRefusal atomic.Bool
+	// refusedBytes is, for each priority, the recent peak of the usage.intakeBytes with which a group has been refused.
+	refusedBytes [request.PriorityCount]atomic.Int64
 }
 
 // usage holds the counters that a group and its host both have.
@@ -53,16 +57,6 @@ type usage struct {
 func (h *HostQuota) IsLimiting() bool {
 	return h != nil && (h.LimitedGroupCount.Load() > 0 || h.intakeLimitBytes.Load() != 0)
 }
-
-// SetIntakeLimit limits the bytes of all groups' proposals, or lifts the limit if limitBytes is zero. See Intake.
-func (h *HostQuota) SetIntakeLimit(limitBytes int) {
-	if h.intakeLimitBytes.Load() != int64(limitBytes) {
-		h.intakeLimitBytes.Store(int64(limitBytes))
-	}
-}
-
-// TakeIntakeRefusal reports whether the limit of the intake has refused a proposal since the previous call.
-func (h *HostQuota) TakeIntakeRefusal() bool { return takeFlag(&h.hasIntakeRefusal) }
 
 // GroupQuota is one group's part of a HostQuota. Any goroutine may use it.
 type GroupQuota struct {
@@ -112,6 +106,9 @@ func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 		q.countRefusal(call.Kind)
 		return false
 	}
+	if call.IsBlocking {
+		q.Host.BlockedCount.Add(1)
+	}
 	call.Quota = q
 	return true
 }
@@ -135,11 +132,7 @@ func (q *GroupQuota) checkLimits(priority request.Priority, caller request.Calle
 	host := q.Host
 	if limit := int(host.intakeLimitBytes.Load()); limit != 0 {
 		charges |= chargeIntakeLimit
-		totalBytes, ownBytes := int(host.usage.intakeBytes[priority].Load()), int(q.usage.intakeBytes[priority].Load())
-		if hasRoom && !isWithinShare(limit, max(int(host.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
-			hasRoom = false
-			setFlag(&host.hasIntakeRefusal)
-		}
+		hasRoom = hasRoom && host.checkIntake(limit, priority, int(q.usage.intakeBytes[priority].Load()), size)
 	}
 	return charges, hasRoom
 }
@@ -184,6 +177,9 @@ func (q *GroupQuota) countRefusal(kind request.Kind) {
 // Release implements request.Quota.
 func (q *GroupQuota) Release(call *request.Request) {
 	q.addBytes(call, -request.GetSize(call.Data))
+	if call.IsBlocking {
+		q.Host.BlockedCount.Add(-1)
+	}
 	if call.Kind == request.KindPropose {
 		result := call.GetResult()
 		q.Host.Outcomes[result.Outcome].Add(1)

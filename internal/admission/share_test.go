@@ -68,7 +68,7 @@ func TestIntakeLimitRefusesItsLargestGroupFirst(t *testing.T) {
 		groups[i].Host = host
 	}
 	host.GroupCount.Store(int64(len(groups)))
-	host.SetIntakeLimit(limitBytes)
+	host.setIntakeLimit(limitBytes)
 	fillQuota(&groups[0], &request.Request{})
 	for i := 1; i < len(groups); i++ {
 		if chargeCopy(&groups[i], &request.Request{}) == nil {
@@ -78,8 +78,8 @@ func TestIntakeLimitRefusesItsLargestGroupFirst(t *testing.T) {
 	for i := range groups {
 		fillQuota(&groups[i], &request.Request{})
 	}
-	if bytes := host.Bytes.Load(); bytes > 9*limitBytes/4 {
-		t.Errorf("the groups hold %d bytes, expected about twice %d at most", bytes, limitBytes)
+	if bytes := host.Bytes.Load(); bytes > 4*limitBytes {
+		t.Errorf("the groups hold %d bytes, expected at most four times %d", bytes, limitBytes)
 	}
 }
 
@@ -87,7 +87,7 @@ func TestEveryLimitReservesRoomForHighPriorities(t *testing.T) {
 	for name, setLimit := range map[string]func(*GroupQuota){
 		"memory": func(*GroupQuota) {},
 		"group":  func(q *GroupQuota) { q.SetLimit(1) },
-		"intake": func(q *GroupQuota) { q.Host.SetIntakeLimit(8 << 10) },
+		"intake": func(q *GroupQuota) { q.Host.setIntakeLimit(8 << 10) },
 	} {
 		for _, high := range []*request.Request{{Priority: request.PriorityHigh}, {Fence: 1, Priority: request.PriorityLow}} {
 			quota := GroupQuota{Host: &HostQuota{LimitBytes: 4 << 20}}

@@ -64,6 +64,10 @@ type Window struct {
 	// hasFoundCapacity says that a completion of the current backlog has exceeded the target latency.
 	hasFoundCapacity bool
 	logShare         logShare
+	// queueFactor is the number of windows that may wait during an overload.
+	queueFactor float64
+	// shrunkAt is the last time at which a commit took longer than logShare allows.
+	shrunkAt time.Duration
 }
 
 // Completion describes the latest proposal that has been applied.
@@ -82,6 +86,8 @@ type Completion struct {
 	HasBacklog, HasRefusal bool
 	// FollowsElection says that the term in which the previously completed proposal was dispatched has ended.
 	FollowsElection bool
+	// Size is the proposal's argument of Take.
+	Size int
 	// Index is the proposal's, and HasOtherGroups says that its group shares the host.
 	Index          uint64
 	HasOtherGroups bool
@@ -134,7 +140,6 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	meanBytes := float64(w.Host.usedBytes-w.usedBytes) / float64(max(w.Host.busyCount, 1))
 	target := newTarget(electionTimeout, &c, min(1+meanBytes/usedBytes, maxWeight))
 	latency := c.CommitLatency + c.ApplyLatency
-	commitWeight := w.logShare.computeWeight(now, electionTimeout, c.Index, w.Host.LogBytes)
 	w.latency = min(latency, target.latency)
 	wasDispatchedInBacklog := w.backlogSince != 0 && now-latency >= w.backlogSince
 	w.hasFoundCapacity = c.HasBacklog && (w.hasFoundCapacity || latency >= target.latency && wasDispatchedInBacklog)
@@ -143,10 +148,7 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	if c.IsUpperBound { // the limit stays as it is, as far as any ApplyLatency up to the bound would allow
 		gain = max(gain, min(float64(w.getLimit())/usedBytes, w.computeGain(target, c.CommitLatency, 0)))
 	}
-	if commitWeight < 1 && c.HasOtherGroups {
-		// All groups wait in the queues before the commit. The wait for Apply is the group's own.
-		gain = min(gain, w.computeGain(newTarget(electionTimeout, &c, commitWeight), c.CommitLatency, 0))
-	}
+	gain = w.limitGainByShare(now, electionTimeout, &c, gain)
 	limit := int(usedBytes * min(gain, maxGain))
 	if gain >= 1 || c.IsUpperBound {
 		limit = max(limit, min(w.getLimit(), initialWindowBytes))
@@ -233,13 +235,13 @@ func (w *Window) Maintain(now, electionTimeout time.Duration, hasBacklog, isSatu
 	}
 }
 
-// GetQuotaLimit returns the value for GroupQuota.SetLimit. During an overload, one window of proposals may wait behind
-// those in flight.
+// GetQuotaLimit returns the value for GroupQuota.SetLimit. During an overload, the proposals of one usual queueing delay
+// may wait behind those in flight.
 func (w *Window) GetQuotaLimit() int {
 	if w.completedAt >= w.overloadedUntil {
 		return 0
 	}
-	return max(w.usedBytes, w.getLimit()) + w.getLimit() + 1
+	return max(w.usedBytes, w.getLimit()) + int(max(w.queueFactor, 1)*float64(w.getLimit())) + 1
 }
 
 // GetExpectedLatency returns the time that a proposal of a backlog needs from its dispatch on. It is zero if there is

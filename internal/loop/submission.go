@@ -4,12 +4,18 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/proposal"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+// overloadLateness is the lateness of the loop from which its host counts as short of CPU time.
+const overloadLateness = timing.ET / 16
+
 // GetLoad returns the arguments of admission.Intake.Update that the loop knows.
 func (l *Loop) GetLoad() (load *admission.HostLoad, isSaturated bool) {
-	return &l.calls.Load, l.monitor.GetSample().IsSaturated
+	sample := l.monitor.GetSample()
+	// A loop that waits behind thousands of runnable callers is late instead of busy.
+	return &l.calls.Load, sample.IsSaturated || sample.Lateness > overloadLateness.ToDuration(l.environment.ElectionTimeout)
 }
 
 // handleSubmission admits a call. Admission and step-down are both steps of the loop, so they cannot interleave.

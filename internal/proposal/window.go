@@ -132,13 +132,14 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip() + 2*sample.HoldTime
 	}
 	// An entry can arrive just after a write has begun, so it waits for two.
-	p.window.Complete(e.Now, e.ElectionTimeout, admission.Completion{
-		Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
+	completion := admission.Completion{
+		Size: int(last.size), Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
 		ApplyLatency: e.Now - last.committedAt, HasBacklog: p.isBlocked,
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
 		IsUpperBound: isUpperBound, HasRefusal: t.group.Quota.TakeRefusal(),
 		FollowsElection: p.appliedTerm != t.raft.GetTerm(), Index: last.index, HasOtherGroups: e.GroupCount > 1,
-	})
+	}
+	p.window.Complete(e.Now, e.ElectionTimeout, completion)
 	p.appliedTerm = last.term
 	p.committed.Drop(count)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())

@@ -64,7 +64,7 @@ func (r *Request) Release() {
 // reset does not write mutex and slot, which RetainIfPublished uses without a reference.
 func (r *Request) reset() {
 	r.Data, r.Fence, r.Argument, r.StartedAt, r.Quota, r.Kind, r.EntryKind = nil, 0, 0, 0, nil, 0, 0
-	r.Priority, r.Charges, r.Caller = 0, 0, 0
+	r.Priority, r.Charges, r.Caller, r.IsBlocking = 0, 0, 0, false
 	r.possibleAppends, r.attemptedAfter, r.committedAfter = 0, 0, 0
 	r.result, r.doneChannel, r.listener = Result{}, nil, nil
 	r.done.Store(false)

@@ -76,6 +76,8 @@ type Request struct {
 	// Charges belongs to Quota.
 	Charges uint8
 	Caller  CallerID
+	// IsBlocking says that a goroutine waits for this request alone.
+	IsBlocking bool
 
 	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
 	possibleAppends int16
