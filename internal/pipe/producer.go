@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -53,15 +54,18 @@ func StartProducer(ctx context.Context, view View) *Producer {
 	return p
 }
 
-// ReadPiece returns the next byteCount bytes, or fewer if they are the last. checksum covers all bytes so far. Calls must
-// not overlap.
+// ReadPiece returns the next byteCount bytes, or fewer if they are the last. checksum covers all bytes so far. data is from
+// package arraypool. Calls must not overlap.
 func (p *Producer) ReadPiece(byteCount int) (data []byte, checksum uint32, isLast bool, err error) {
+	data = *arraypool.Borrow(min(byteCount, 4<<10)) // most states are small
 	for len(data) < byteCount && err == nil {
-		if len(data) == cap(data) { // most states are small
-			data = append(make([]byte, 0, min(max(256*len(data), 4<<10), byteCount)), data...)
+		if len(data) == cap(data) {
+			small := data
+			data = append(*arraypool.Borrow(byteCount), small...)
+			arraypool.Return(&small)
 		}
 		var count int
-		count, err = p.reader.Read(data[len(data):cap(data)])
+		count, err = p.reader.Read(data[len(data):min(cap(data), byteCount)])
 		data = data[:len(data)+count]
 	}
 	p.checksum = wire.UpdateChecksum(p.checksum, data)

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -11,7 +12,8 @@ import (
 
 // readStream holds a slot of the budget while the view reads its database.
 func (s *Storage) readStream(work *task.ReadStream) error {
-	byteCount := min(work.MaxBytes, s.GetBudget().GetPieceBytes(work.Priority))
+	// A power of two fills its array.
+	byteCount := min(work.MaxBytes, 1<<(bits.Len(uint(s.GetBudget().GetPieceBytes(work.Priority)))-1))
 	return s.GetBudget().Run(work.Priority, 0, func() (err error) {
 		work.Data, work.Checksum, work.IsLast, err = work.Producer.ReadPiece(byteCount)
 		return err

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
@@ -134,7 +135,7 @@ func (d *download) findMissingChunk(offset uint64) *chunk {
 }
 
 func (d *download) storeChunk(now time.Duration, c *chunk, data []byte) {
-	c.data = slices.Clone(data)
+	c.data = append(*arraypool.Borrow(len(data)), data...)
 	c.hasArrived = true
 	d.missingCount--
 	d.waitingSince = now

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/pipe"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -163,6 +164,7 @@ func (o *Outgoing) recordProgress(releasedOffset uint64) {
 	for len(o.pieces) > 0 && o.startOffset+uint64(len(o.pieces[0])) <= releasedOffset {
 		o.startOffset += uint64(len(o.pieces[0]))
 		o.sender.usedBytes -= len(o.pieces[0])
+		arraypool.Return(new(o.pieces[0]))
 		o.pieces = slices.Delete(o.pieces, 0, 1)
 	}
 }
@@ -180,15 +182,17 @@ func (o *Outgoing) answerRequest(m wire.ChunkRequest) bool {
 		m.MaxBytes = o.endOffset - min(m.Offset, o.endOffset)
 	}
 	if m.Offset <= o.endOffset {
+		scratch := arraypool.Borrow(int(m.MaxBytes))
 		raft.SendTo(o.replica, o.Receiver, 0, wire.LaneBulk, wire.Chunk{
-			Index: m.Index, Offset: m.Offset, Data: o.getBytes(int(m.Offset-o.startOffset), int(m.MaxBytes)),
+			Index: m.Index, Offset: m.Offset, Data: o.getBytes(*scratch, int(m.Offset-o.startOffset), int(m.MaxBytes)),
 		})
+		arraypool.Return(scratch)
 	}
 	return true
 }
 
-// getBytes returns byteCount bytes that begin skippedBytes after o.startOffset.
-func (o *Outgoing) getBytes(skippedBytes, byteCount int) (data []byte) {
+// getBytes returns byteCount bytes that begin skippedBytes after o.startOffset. It appends them to data if they span pieces.
+func (o *Outgoing) getBytes(data []byte, skippedBytes, byteCount int) []byte {
 	for _, piece := range o.pieces {
 		part := piece[min(skippedBytes, len(piece)):]
 		skippedBytes -= len(piece) - len(part)

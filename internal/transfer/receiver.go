@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -311,6 +312,10 @@ func (r *Receiver) advanceDownload(d *download) {
 // HandleWritten continues the transfer of work. hasEnded says that work was the last write or has failed, and isCurrent
 // that its transfer had not been abandoned.
 func (r *Receiver) HandleWritten(work *task.WriteChunk) (hasEnded, isCurrent bool) {
+	for _, part := range work.Parts {
+		arraypool.Return(&part)
+	}
+	work.Parts = nil
 	d := r.transfers[work.Group]
 	isCurrent = d != nil && d.write == work
 	hasEnded = work.Err != nil || work.IsLast

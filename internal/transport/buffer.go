@@ -2,17 +2,11 @@ package transport
 
 import (
 	"slices"
-	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 )
 
-const (
-	smallBufferBytes     = 8 << 10
-	maxPooledBufferBytes = 4 << 20
-)
-
-// largeArrays is shared by all connections, so an idle connection holds no large array, and the garbage collector
-// frees the arrays once large transfers stop.
-var largeArrays = sync.Pool{New: func() any { return new([]byte) }}
+const smallBufferBytes = 8 << 10
 
 // buffer is a byte slice that owns a small array, and borrows a large one between reserve and reset.
 type buffer struct {
@@ -26,23 +20,25 @@ func (b *buffer) reserve(size int) {
 	if len(b.data)+size <= cap(b.data) {
 		return
 	}
-	if b.borrowed == nil && len(b.data)+size > smallBufferBytes {
-		b.borrowed, _ = largeArrays.Get().(*[]byte)
-		b.smallArray, b.data = b.data, append((*b.borrowed)[:0], b.data...)
-		*b.borrowed = nil
+	byteCount := len(b.data) + max(size, len(b.data))
+	if len(b.data)+size <= smallBufferBytes {
+		b.data = slices.Grow(b.data, byteCount-len(b.data))
+		return
 	}
-	if len(b.data)+size > cap(b.data) {
-		b.data = slices.Grow(b.data, max(size, len(b.data)))
+	array := arraypool.Borrow(byteCount)
+	data := append(*array, b.data...)
+	if b.borrowed == nil {
+		b.smallArray = b.data
+	} else {
+		arraypool.Return(b.borrowed)
 	}
+	b.data, b.borrowed = data, array
 }
 
 // reset empties data and returns a borrowed array.
 func (b *buffer) reset() {
 	if b.borrowed != nil {
-		if cap(b.data) <= maxPooledBufferBytes {
-			*b.borrowed = b.data
-			largeArrays.Put(b.borrowed)
-		}
+		arraypool.Return(b.borrowed)
 		*b = buffer{data: b.smallArray}
 	}
 	b.data = b.data[:0]

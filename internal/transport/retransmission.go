@@ -18,6 +18,8 @@ const (
 	firstRetransmittingVersion = 6
 	// maxRetransmissionCount connections in a row without an acknowledgement drop the frames, which may be the cause.
 	maxRetransmissionCount = 8
+	// minOwnBatchBytes is the size from which a batch has a buffer of its own.
+	minOwnBatchBytes = 32 << 10
 )
 
 // numbering is the part of a start signal that numbers the frames which follow it. It is zero if they have no numbers.
@@ -32,6 +34,9 @@ type numbering struct {
 type sentBatch struct {
 	endNumber             uint64
 	dataBytes, frameBytes int
+	// own has the frames of a large batch, whose dataBytes is zero. In sendHistory.frames, a transfer would make one array grow
+	// to many megabytes, whose copies delay the garbage collector's pauses.
+	own buffer
 }
 
 // sendHistory holds the frames of one lane that a connection has taken and the peer has not acknowledged.
@@ -62,17 +67,22 @@ func (h *sendHistory) addBatch(batch *frameQueue, maxBytes int) {
 		frameBytes -= frame.remainingBytes
 	}
 	h.limitSize(max(maxBytes-frameBytes, 0))
-	h.frames.reserve(len(batch.data) + len(batch.largeFrames)*maxSignalBytes)
-	startBytes, offset := len(h.frames.data), 0
+	sent := sentBatch{endNumber: h.endNumber + batch.frameCount, frameBytes: frameBytes}
+	target, startBytes, offset := &h.frames, len(h.frames.data), 0
+	if len(batch.data) >= minOwnBatchBytes {
+		target = &sent.own
+	}
+	target.reserve(len(batch.data) + len(batch.largeFrames)*maxSignalBytes)
 	// A large frame that cannot pass would block each new connection, and with it the probe that reveals the loss.
 	for _, frame := range batch.largeFrames {
-		h.frames.data = appendSignal(append(h.frames.data, batch.data[offset:frame.offset]...), signalOmittedFrame, nil)
+		target.data = appendSignal(append(target.data, batch.data[offset:frame.offset]...), signalOmittedFrame, nil)
 		offset = frame.offset
 	}
-	h.frames.data = append(h.frames.data, batch.data[offset:]...)
-	h.endNumber += batch.frameCount
+	target.data = append(target.data, batch.data[offset:]...)
+	sent.dataBytes = len(h.frames.data) - startBytes
+	h.endNumber = sent.endNumber
 	h.frameBytes += frameBytes
-	h.batches.Push(sentBatch{endNumber: h.endNumber, dataBytes: len(h.frames.data) - startBytes, frameBytes: frameBytes})
+	h.batches.Push(sent)
 }
 
 func (h *sendHistory) releaseAcknowledged() {
@@ -93,6 +103,7 @@ func (h *sendHistory) releaseOldest() {
 	h.firstNumber = oldest.endNumber
 	h.frameBytes -= oldest.frameBytes
 	h.releasedBytes += oldest.dataBytes
+	oldest.own.reset()
 	h.batches.Drop(1)
 	if data := h.frames.data; h.releasedBytes == len(data) {
 		h.frames.reset()
@@ -113,8 +124,11 @@ func (h *sendHistory) startConnection(version uint64, batch *frameQueue) numberi
 		return numbering{}
 	}
 	data := h.frames.data[h.releasedBytes:]
-	batch.reserve(len(data) + maxSignalBytes)
-	batch.data = append(batch.data, data...)
+	for _, sent := range h.batches.GetItems() {
+		batch.reserve(sent.dataBytes + len(sent.own.data) + maxSignalBytes)
+		batch.data = append(append(batch.data, data[:sent.dataBytes]...), sent.own.data...)
+		data = data[sent.dataBytes:]
+	}
 	batch.frameCount, batch.frameBytes = h.endNumber-h.firstNumber, h.frameBytes
 	h.seriesID = cmp.Or(h.seriesID, rand.Uint64()|1)
 	return numbering{
