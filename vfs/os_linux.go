@@ -13,7 +13,10 @@ const canCopyBirthTime = false
 
 const errCorruptMetadata = unix.EUCLEAN
 
-func (f osFile) Sync() error { return f.runSystemCall("fdatasync", unix.Fdatasync) }
+// syncDescriptor is replaced where blocking_write.go is built.
+var syncDescriptor = unix.Fdatasync
+
+func (f osFile) Sync() error { return f.runSystemCall("fdatasync", syncDescriptor) }
 
 func (f osFile) allocateRange(offset, byteCount int64) error {
 	return f.runSystemCall("fallocate", func(descriptor int) error {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -41,6 +42,8 @@ func BenchmarkRebuild(b *testing.B) {
 	for _, stateMiB := range []int64{16, 128} {
 		for name, wrapDatabase := range databaseKinds {
 			b.Run(fmt.Sprintf("%s/%dMiB", name, stateMiB), func(b *testing.B) {
+				// An emulated sync keeps its processor, so each of the three hosts gets as many as a process of its own would.
+				defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3 * runtime.GOMAXPROCS(0)))
 				result := runRebuild(b, rebuildCase{groupCount: 60, stateBytes: stateMiB << 20, volume: cloudVolume, wrapDatabase: wrapDatabase})
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(result.bytesPerSecond/(1<<20), "MiB/s")
