@@ -53,6 +53,18 @@ func (g *Group) ReadBarrierAsync() *Future {
 	return g.submit(future)
 }
 
+// ReadBarrierAtAsync replaces [Group.ReadBarrierAsync] for a read that need only see the entry at index, such as the caller's
+// last proposal. It sends no message if this replica has applied that, and is a read barrier otherwise.
+func (g *Group) ReadBarrierAtAsync(index uint64) *Future {
+	appliedIndex := g.handle.AppliedIndex.Load()
+	if appliedIndex < max(index, 1) {
+		return g.ReadBarrierAsync()
+	}
+	future := &Future{group: g.root}
+	g.initializeRequest(&future.request, request.KindWaitApplied).Argument = appliedIndex
+	return g.submit(future)
+}
+
 // WaitApplied returns once this replica has applied the entry at index. Only ctx bounds it.
 func (g *Group) WaitApplied(ctx context.Context, index uint64) error {
 	call := g.newRequest(request.KindWaitApplied)

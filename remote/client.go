@@ -38,6 +38,9 @@ type ClientConfig struct {
 	ElectionTimeout time.Duration
 	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
 	RetryTimeout time.Duration
+	// WatchTimeout is the silence of a host after which its watches move to another. An idle connection with a watch gets three
+	// heartbeats in that time. The default is ElectionTimeout.
+	WatchTimeout time.Duration
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
 	// is 262144.
 	MaxInFlight int
@@ -86,6 +89,7 @@ type Client struct {
 func NewClient(config ClientConfig) (*Client, error) {
 	config.ElectionTimeout = cmp.Or(config.ElectionTimeout, time.Second)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, 10*time.Second)
+	config.WatchTimeout = cmp.Or(config.WatchTimeout, config.ElectionTimeout)
 	config.MaxInFlight = cmp.Or(config.MaxInFlight, 1<<18)
 	config.MaxInFlightPerGroup = cmp.Or(config.MaxInFlightPerGroup, 4096)
 	config.MaxSessionWindow = cmp.Or(config.MaxSessionWindow, DefaultMaxSessionWindow)
@@ -99,6 +103,8 @@ func NewClient(config ClientConfig) (*Client, error) {
 		return nil, fmt.Errorf("remote: ElectionTimeout is %v, expected at least 1ms", config.ElectionTimeout)
 	case config.RetryTimeout < 0:
 		return nil, fmt.Errorf("remote: RetryTimeout is %v, expected a positive value", config.RetryTimeout)
+	case config.WatchTimeout < config.ElectionTimeout/2:
+		return nil, fmt.Errorf("remote: WatchTimeout is %v, expected at least half of ElectionTimeout", config.WatchTimeout)
 	case config.MaxInFlight < 0:
 		return nil, fmt.Errorf("remote: MaxInFlight is %d, expected a positive value", config.MaxInFlight)
 	case config.MaxInFlightPerGroup < 0:
@@ -159,7 +165,7 @@ func (c *Client) Close() error {
 // Send starts request and returns without blocking. It calls done exactly once, on one of the Client's goroutines or,
 // for an immediate refusal, before it returns. Callbacks run concurrently; they may call Send and must not block.
 func (c *Client) Send(request Request, done func(Response)) {
-	c.startCall(&call{request: request, done: done})
+	c.startCall(&call{request: request, done: done, deadline: request.Deadline})
 }
 
 // Do sends request and waits for its final result, or until ctx is done. With the context of a leader job, a proposal to
@@ -172,7 +178,11 @@ func (c *Client) Do(ctx context.Context, request Request) Response {
 	if err != nil {
 		return Response{Reply: newFailure(termraft.NotLeader, err), Request: request}
 	}
-	return c.runCall(ctx, &call{request: request})
+	deadline, _ := ctx.Deadline()
+	if !request.Deadline.IsZero() && (deadline.IsZero() || request.Deadline.Before(deadline)) {
+		deadline = request.Deadline
+	}
+	return c.runCall(ctx, &call{request: request, deadline: deadline})
 }
 
 // runCall starts call and waits for its final result, or until ctx is done.
@@ -184,9 +194,7 @@ func (c *Client) runCall(ctx context.Context, call *call) Response {
 	case response := <-responses:
 		return response
 	case <-ctx.Done():
-		c.mutex.Lock()
-		c.failCall(call, ctx.Err())
-		c.unlockAndRunCallbacks()
+		c.abortCall(call, ctx.Err())
 		return <-responses
 	}
 }

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,8 +45,16 @@ type call struct {
 	outcome     termraft.Outcome
 	index, term uint64
 	lastErr     error
-	// hostsWithoutValue holds the hosts that have answered ErrValueUnavailable.
+	// hostsWithoutValue holds the hosts that have answered ErrValueUnavailable, or that cannot serve a watch.
 	hostsWithoutValue []*endpoint
+	// deadline is zero if there is none. deadlineTimer runs for Request.Deadline.
+	deadline      time.Time
+	deadlineTimer *time.Timer
+	// sentAttempts is set if opcode is cancelable.
+	sentAttempts []sentAttempt
+	// stream is what opcodeWatch opens. eventsMissingAt is when a host has first lacked its next event.
+	stream          *watchStream
+	eventsMissingAt time.Time
 }
 
 // isFromCaller is false for the client's own probes, lookups and registrations.
@@ -63,7 +72,12 @@ func (call *call) recordFailure(source *endpoint, reply *Reply) {
 		call.index = reply.Index
 		call.term = reply.Term
 	}
-	if errors.Is(reply.Err, termraft.ErrValueUnavailable) && !call.lacksValue(source) {
+	lacksEvents := errors.Is(reply.Err, termraft.ErrCompacted)
+	if lacksEvents && call.eventsMissingAt.IsZero() {
+		call.eventsMissingAt = time.Now()
+	}
+	lacksValue := errors.Is(reply.Err, termraft.ErrValueUnavailable) || errors.Is(reply.Err, termraft.ErrNotWatchable)
+	if (lacksEvents || lacksValue) && !call.lacksValue(source) {
 		call.hostsWithoutValue = append(call.hostsWithoutValue, source)
 	}
 }
@@ -82,6 +96,15 @@ type pendingAttempt struct {
 	call   *call
 	number int
 	sentAt time.Time
+	// client and sequence are those that call had then.
+	client   termraft.ClientID
+	sequence uint64
+}
+
+// sentAttempt locates a pendingAttempt.
+type sentAttempt struct {
+	connection *clientConnection
+	id         uint64
 }
 
 // callback is a deferred call of done, or of ObserveAttempt if done is nil.
@@ -120,9 +143,18 @@ func (c *Client) startCall(started *call) {
 	c.inFlightCount++
 	if err := c.admitCall(started); err != nil {
 		c.failCall(started, err)
-	} else {
-		c.enqueueCall(started, now)
+		return
 	}
+	if deadline := started.request.Deadline; !deadline.IsZero() {
+		started.deadlineTimer = time.AfterFunc(deadline.Sub(now), func() { c.abortCall(started, context.DeadlineExceeded) })
+	}
+	c.enqueueCall(started, now)
+}
+
+func (c *Client) abortCall(call *call, cause error) {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	c.failCall(call, cause)
 }
 
 func (c *Client) admitCall(call *call) (err error) {
@@ -131,8 +163,10 @@ func (c *Client) admitCall(call *call) (err error) {
 		return ErrClientClosed
 	case c.inFlightCount > c.config.MaxInFlight:
 		return fmt.Errorf("%w: the client has MaxInFlight = %d requests", termraft.ErrOverloaded, c.config.MaxInFlight)
+	case !call.deadline.IsZero() && !time.Now().Before(call.deadline):
+		return context.DeadlineExceeded
 	}
-	if call.opcode != opcodeProbe {
+	if call.opcode != opcodeProbe && call.opcode != opcodeWatch {
 		call.opcode, err = selectOpcode(&call.request)
 	}
 	if err == nil {
@@ -151,23 +185,44 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 	call.attemptCount++
 	call.outstandingCount++
 	c.lastAttemptID++
-	connection.attempts[c.lastAttemptID] = pendingAttempt{call: call, number: call.attemptCount, sentAt: now}
-	if len(connection.sendBuffer) == 0 {
-		select {
-		case connection.wakeWriter <- struct{}{}:
-		default:
+	attempt := pendingAttempt{call: call, number: call.attemptCount, sentAt: now}
+	if call.session != nil {
+		attempt.client, attempt.sequence = call.session.client, call.sequence
+	}
+	connection.attempts[c.lastAttemptID] = attempt
+	if call.opcode.isCancelable() {
+		call.sentAttempts = append(call.sentAttempts, sentAttempt{connection, c.lastAttemptID})
+	}
+	if connection.isEstablished {
+		c.encodeAttempt(connection, c.lastAttemptID, now)
+	}
+}
+
+// encodeAttempt follows the handshake, which says what the host understands.
+func (c *Client) encodeAttempt(connection *clientConnection, id uint64, now time.Time) {
+	attempt := connection.attempts[id]
+	call := attempt.call
+	if len(call.request.Data) > chunkBytes {
+		connection.addRequest(&wireRequest{id: progressRequestID, opcode: opcodeReportProgress})
+	}
+	request := wireRequest{
+		id: id, group: call.request.Group, opcode: call.opcode, data: call.request.Data, client: attempt.client, sequence: attempt.sequence,
+	}
+	if connection.revision >= revisionOptions && call.opcode.isRead() {
+		if request.options.minIndex = call.request.MinIndex; !call.deadline.IsZero() {
+			request.options.timeout = max(call.deadline.Sub(now), 1)
 		}
 	}
-	if len(call.request.Data) > chunkBytes {
-		connection.sendBuffer = appendRequest(connection.sendBuffer,
-			&wireRequest{id: progressRequestID, opcode: opcodeReportProgress})
+	connection.addRequest(&request)
+}
+
+// cancelAttempts tells the hosts that nobody waits for the outstanding attempts of call.
+func (call *call) cancelAttempts() {
+	for _, sent := range call.sentAttempts {
+		if _, isPending := sent.connection.attempts[sent.id]; isPending && sent.connection.revision >= revisionOptions {
+			sent.connection.addRequest(&wireRequest{id: sent.id, opcode: opcodeCancel})
+		}
 	}
-	request := wireRequest{id: c.lastAttemptID, group: call.request.Group, opcode: call.opcode, data: call.request.Data}
-	if call.session != nil {
-		request.client = call.session.client
-		request.sequence = call.sequence
-	}
-	connection.sendBuffer = appendRequest(connection.sendBuffer, &request)
 }
 
 // endAttempt handles the reply to an attempt, or the failure that stands in for it if replied is false.
@@ -186,6 +241,10 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 			Reply: reply.Reply, Request: call.request, Number: attempt.number, Host: source.host,
 			SentAt: attempt.sentAt, EndedAt: now, Replied: replied, CallDuration: reply.callDuration,
 		}})
+	}
+	if errors.Is(reply.Err, errAbandoned) { // it says nothing about the host
+		c.failCall(call, context.DeadlineExceeded)
+		return
 	}
 	c.updateRoute(call.route, source, reply, attempt.sentAt, now)
 	if reply.isFromService() && !call.isDone {
@@ -250,6 +309,12 @@ func (c *Client) finishCall(call *call, reply *Reply) {
 		return
 	}
 	call.isDone = true
+	if call.deadlineTimer != nil {
+		call.deadlineTimer.Stop()
+	}
+	if call.outstandingCount > 0 {
+		call.cancelAttempts()
+	}
 	if call.isFromCaller() {
 		c.inFlightCount--
 	}

@@ -28,7 +28,14 @@ type clientConnection struct {
 
 	sendBuffer    []byte
 	attempts      map[uint64]pendingAttempt
-	isEstablished bool // false guarantees that no request was written
+	isEstablished bool  // false guarantees that no request was written
+	revision      int64 // of the host's protocol
+	streams       map[uint64]*watchStream
+	// silenceTimer runs while there are streams. wasSilent is the result of its last check.
+	silenceTimer *time.Timer
+	wasSilent    bool
+	// receivedAge is the time from openedAt to the last input.
+	receivedAge atomic.Int64
 	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
 	stalledCheckCount, silentCheckCount int
 	// answeredSentAt is the latest start of an attempt that has had a reply.
@@ -51,6 +58,14 @@ func (n *clientConnection) isWaiting() bool { return len(n.attempts) > 0 || !n.i
 
 // isCurrent is false after a failure or a shutdown notice. New attempts then use another connection.
 func (n *clientConnection) isCurrent() bool { return n.endpoint.connection == n }
+
+// addRequest queues request for the writer.
+func (n *clientConnection) addRequest(request *wireRequest) {
+	if len(n.sendBuffer) == 0 {
+		signalChannel(n.wakeWriter)
+	}
+	n.sendBuffer = appendRequest(n.sendBuffer, request)
+}
 
 func (n *clientConnection) setHealth(isHealthy bool) {
 	if n.isCurrent() {
@@ -93,7 +108,10 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 		return err
 	}
 	frames := newSmallFrameReader(conn)
-	frames.onProgress = func() { connection.hasReadChunk.Store(true) }
+	frames.onProgress = func() {
+		connection.hasReadChunk.Store(true)
+		connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
+	}
 	if err := c.completeHandshake(connection, frames); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
@@ -203,7 +221,8 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	connection.silentCheckCount = 0
-	hasLookup := false
+	connection.receivedAge.Store(int64(now.Sub(connection.openedAt)))
+	hasLookup, hasAttempt := false, false
 	for index := range replies {
 		reply := &replies[index]
 		if reply.id == controlID {
@@ -214,7 +233,16 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		}
 		attempt, ok := connection.attempts[reply.id]
 		if !ok {
+			if stream := connection.streams[reply.id]; stream != nil {
+				stream.handleReply(reply)
+			}
 			continue
+		}
+		hasAttempt = true
+		if attempt.call.opcode == opcodeWatch && connection.revision < revisionOptions {
+			reply.Reply = newFailure(termraft.NotLeader, errWatchUnsupported)
+		} else if attempt.call.opcode == opcodeWatch && reply.Err == nil {
+			c.acceptStream(connection, attempt.call, reply)
 		}
 		delete(connection.attempts, reply.id)
 		connection.recordAnswer(attempt, &reply.Reply, now)
@@ -235,7 +263,9 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	} else if hasLookup {
 		c.closeLookupConnection(connection, now)
 	}
-	c.stopTimersIfIdle(now)
+	if hasAttempt || c.monitor.isRunning {
+		c.stopTimersIfIdle(now)
+	}
 }
 
 // detachConnection routes new attempts elsewhere. Those in flight on connection continue.
@@ -284,6 +314,9 @@ func (c *Client) closeConnection(connection *clientConnection, cause error, now 
 	delete(c.connections, connection)
 	if connection.isCurrent() {
 		connection.endpoint.connection = nil
+	}
+	for _, stream := range connection.streams {
+		stream.end(cause)
 	}
 	attempts := connection.attempts
 	connection.attempts, connection.sendBuffer = nil, nil

@@ -151,7 +151,7 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 		case connection.surplusCheckAt.IsZero():
 		case connection.isWaiting() || now.Before(connection.surplusCheckAt):
 			isUndecided = true
-		case c.isLeader(connection.endpoint):
+		case c.isLeader(connection.endpoint) || c.isNeededByWatches(connection):
 			connection.surplusCheckAt = time.Time{}
 		default:
 			c.closeConnection(connection, errSurplusConnection, now)
@@ -164,7 +164,7 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 // last. When thousands of clients start together, their next handshake takes seconds, and they would double the hosts'
 // connections for that time.
 func (c *Client) closeLookupConnection(connection *clientConnection, now time.Time) {
-	if connection.isWaiting() || len(c.connections) == 1 {
+	if connection.isWaiting() || len(connection.streams) > 0 || len(c.connections) == 1 {
 		return
 	}
 	for _, route := range c.routes {
@@ -197,7 +197,7 @@ func (c *Client) closeLeastUsedConnection(now time.Time) {
 	}
 	var oldest *clientConnection
 	for connection := range c.connections {
-		if !connection.isWaiting() && !c.isLeader(connection.endpoint) &&
+		if !connection.isWaiting() && !c.isLeader(connection.endpoint) && !c.isNeededByWatches(connection) &&
 			(oldest == nil || connection.surplusCheckAt.Before(oldest.surplusCheckAt)) {
 			oldest = connection
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -149,7 +150,10 @@ func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) er
 	}
 	target := connection.endpoint
 	target.dialErr = nil
-	connection.isEstablished = true
+	connection.isEstablished, connection.revision = true, int64(reply.callDuration)
+	for _, id := range slices.Sorted(maps.Keys(connection.attempts)) {
+		c.encodeAttempt(connection, id, time.Now())
+	}
 	if target.host != anyHost {
 		return nil
 	}

@@ -52,7 +52,7 @@ func (s *hedgedRequests) dropCandidates() {
 
 // allowsHedging reports whether a duplicate of r is cheap, and harmless after r is done.
 func (r *Request) allowsHedging() bool {
-	return len(r.Data) <= maxCopyBytes && r.isDuplicateHarmless()
+	return len(r.Data) <= maxCopyBytes && r.Operation != OperationWatch && r.isDuplicateHarmless()
 }
 
 func (r *Request) isDuplicateHarmless() bool {

@@ -62,6 +62,10 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 		c.failCall(call, ErrClientClosed)
 		return
 	}
+	if c.needsReset(call, now) {
+		c.failCall(call, termraft.ErrCompacted)
+		return
+	}
 	remaining := c.config.RetryTimeout - now.Sub(call.startedAt)
 	if remaining <= 0 || isPermanent(call.lastErr) || call.isValueLost() {
 		c.endRetries(call, now)

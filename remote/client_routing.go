@@ -130,7 +130,8 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, s
 			c.locateGroup(route, source, now)
 		}
 		return
-	case route.leader == source && !errors.Is(reply.Err, termraft.ErrOverloaded) && !isPermanent(reply.Err):
+	case route.leader == source && !errors.Is(reply.Err, termraft.ErrOverloaded) && !isPermanent(reply.Err) &&
+		!errors.Is(reply.Err, termraft.ErrCompacted) && !errors.Is(reply.Err, termraft.ErrUnknownPosition):
 		route.leader = nil
 	}
 	if isMisrouted(reply.Err) {

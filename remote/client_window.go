@@ -61,7 +61,7 @@ func (c *Client) activateCall(call *call, now time.Time) {
 		c.sequenceCall(call, now)
 		return
 	}
-	c.dispatchCall(call, nil, now)
+	c.dispatchCall(call, call.excluded, now)
 	c.scheduleHedgedRequest(call, now)
 }
 

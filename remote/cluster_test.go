@@ -97,8 +97,10 @@ func (l *commandList) Restore(input io.Reader) error {
 }
 
 // testCluster adds a Server to each host of an in-memory cluster.
-type testCluster struct {
-	*termrafttest.Cluster[*commandList]
+type testCluster struct{ *servedCluster[*commandList] }
+
+type servedCluster[M termraft.StateMachine] struct {
+	*termrafttest.Cluster[M]
 	t       *testing.T
 	network *memnet.Network // between the clients and the servers
 	options ServerOptions
@@ -109,15 +111,19 @@ type testCluster struct {
 func getServerAddress(host termraft.HostID) string { return fmt.Sprintf("server-%d:7201", host) }
 
 func startTestCluster(t *testing.T, config termrafttest.Config[*commandList]) *testCluster {
-	configureHost := config.ConfigureHost
 	config.NewStateMachine = func() *commandList { return &commandList{} }
+	return &testCluster{startServedCluster(t, config)}
+}
+
+func startServedCluster[M termraft.StateMachine](t *testing.T, config termrafttest.Config[M]) *servedCluster[M] {
+	configureHost := config.ConfigureHost
 	config.ConfigureHost = func(config *termraft.Config) {
 		config.Metadata = map[string]string{AddressKey: getServerAddress(config.HostID)}
 		if configureHost != nil {
 			configureHost(config)
 		}
 	}
-	c := &testCluster{
+	c := &servedCluster[M]{
 		Cluster: termrafttest.NewCluster(t, config), t: t, network: memnet.New(),
 		options:        ServerOptions{Authorize: access.AllowConnection, Logger: slog.New(slog.DiscardHandler)},
 		serverStoppers: map[termraft.HostID]func(){},
@@ -129,7 +135,7 @@ func startTestCluster(t *testing.T, config termrafttest.Config[*commandList]) *t
 	return c
 }
 
-func (c *testCluster) startServer(host termraft.HostID) {
+func (c *servedCluster[M]) startServer(host termraft.HostID) {
 	listener, err := c.network.Listen(getServerAddress(host))
 	require.NoError(c.t, err)
 	server := NewServer(c.GetHost(host), c.options)
@@ -146,23 +152,23 @@ func (c *testCluster) startServer(host termraft.HostID) {
 }
 
 // restartServer applies a change of c.options to host.
-func (c *testCluster) restartServer(host termraft.HostID) {
+func (c *servedCluster[M]) restartServer(host termraft.HostID) {
 	c.serverStoppers[host]()
 	c.startServer(host)
 }
 
-func (c *testCluster) crashProcess(host termraft.HostID) {
+func (c *servedCluster[M]) crashProcess(host termraft.HostID) {
 	c.serverStoppers[host]()
 	c.CrashHost(host)
 }
 
-func (c *testCluster) startProcess(host termraft.HostID) {
+func (c *servedCluster[M]) startProcess(host termraft.HostID) {
 	c.StartHost(host)
 	c.startServer(host)
 }
 
 // newClient returns a client that knows only the addresses of seeds.
-func (c *testCluster) newClient(config ClientConfig, seeds ...termraft.HostID) *Client {
+func (c *servedCluster[M]) newClient(config ClientConfig, seeds ...termraft.HostID) *Client {
 	for _, seed := range seeds {
 		config.Seeds = append(config.Seeds, getServerAddress(seed))
 	}
@@ -179,7 +185,7 @@ func (c *testCluster) getCommands() []string {
 }
 
 // delayDisks makes every commit take virtual time, so that faults find requests in flight.
-func (c *testCluster) delayDisks() {
+func (c *servedCluster[M]) delayDisks() {
 	for _, host := range c.GetHostIDs() {
 		c.SetDiskHook(host, func(vfs.Operation, string) error {
 			time.Sleep(2 * time.Millisecond)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/internal/watch"
 )
 
 // The causes that this package adds to those of package termraft.
@@ -39,6 +40,7 @@ var errorKinds = [...]struct {
 	{6, termraft.ErrClosed},
 	{7, termraft.ErrRemoved},
 	{8, termraft.ErrApplyTimeout},
+	{34, errAbandoned},
 	{9, termraft.ErrTimeout},
 	{17, termraft.ErrDiskFull},
 	{19, termraft.ErrClientEvicted},
@@ -46,6 +48,10 @@ var errorKinds = [...]struct {
 	{21, termraft.ErrSkipped},
 	{22, termraft.ErrForwardLost},
 	{23, termraft.ErrRebuilding},
+	{30, watch.ErrEvicted},
+	{31, termraft.ErrCompacted},
+	{32, termraft.ErrUnknownPosition},
+	{33, termraft.ErrNotWatchable},
 }
 
 func encodeCause(err error) uint64 {

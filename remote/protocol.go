@@ -42,7 +42,15 @@ const (
 	opcodeResolveHost
 	// opcodeReportProgress asks for a reply with its ID at once, and after each chunk of the connection's later requests.
 	opcodeReportProgress
+	// opcodeWatch has many replies, which hold events, until one holds an error.
+	opcodeWatch
+	// opcodeAddCredit and opcodeCancel have the ID of an earlier request, and no reply of their own.
+	opcodeAddCredit
+	opcodeCancel
 )
+
+// revisionOptions is the callDuration in the reply to the handshake of a server that has options, watches and cancellation.
+const revisionOptions = 1
 
 // progressRequestID is the ID that a Client gives to opcodeReportProgress. No attempt has it, so the refusal of a host
 // that does not know the opcode is ignored.
@@ -51,6 +59,9 @@ const progressRequestID = math.MaxUint64
 func (o opcode) isProposal() bool { return o == opcodeProposeIdempotent || o == opcodeProposeOnce }
 
 func (o opcode) isShortRead() bool { return o == opcodeShortRead1 || o == opcodeShortRead2 }
+
+// isCancelable reports whether the request has no effect, and a cost that opcodeCancel can save.
+func (o opcode) isCancelable() bool { return o.isRead() || o == opcodeWatch }
 
 func (o opcode) isRead() bool { return o == opcodeRead || o.isShortRead() }
 
@@ -82,6 +93,7 @@ type wireRequest struct {
 	// client and sequence are sent with opcodeProposeOnce.
 	client   termraft.ClientID
 	sequence uint64
+	options  requestOptions
 	data     []byte
 }
 
@@ -112,15 +124,21 @@ func checkHandshake(handshake []byte, localHost termraft.HostID) error {
 }
 
 func appendRequest(buffer []byte, request *wireRequest) []byte {
-	data := request.data
-	if request.opcode == opcodeProposeOnce {
-		return appendFrame(buffer, data, request.id, uint64(request.group), uint64(request.opcode),
-			uint64(request.client), request.sequence)
-	}
-	if request.opcode.isShortRead() {
+	data, header := request.data, append(make([]uint64, 0, 16), request.id, uint64(request.group), uint64(request.opcode))
+	switch {
+	case request.options != requestOptions{}:
+		if request.opcode.isShortRead() {
+			header[2] = uint64(opcodeRead)
+		}
+		header[2] |= optionsFlag
+		header = request.options.appendNumbers(header)
+	case request.opcode.isShortRead():
 		data = data[1:]
 	}
-	return appendFrame(buffer, data, request.id, uint64(request.group), uint64(request.opcode))
+	if request.opcode == opcodeProposeOnce {
+		header = append(header, uint64(request.client), request.sequence)
+	}
+	return appendFrame(buffer, data, header...)
 }
 
 // readRequest returns a request whose data is valid until the next read.
@@ -128,6 +146,10 @@ func (r frameReader) readRequest() (request wireRequest, err error) {
 	frame, err := r.readFrame()
 	if err == nil {
 		request.data, err = decodeNumbers(frame, &request.id, (*uint64)(&request.group), (*uint64)(&request.opcode))
+	}
+	if err == nil && request.opcode&optionsFlag != 0 && !(request.opcode &^ optionsFlag).isShortRead() {
+		request.opcode &^= optionsFlag
+		request.data, err = request.options.decode(request.data)
 	}
 	switch {
 	case err != nil:

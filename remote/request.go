@@ -29,6 +29,8 @@ const (
 	// OperationRegisterSession is what the client sends by itself before its first OperationPropose in a group. It can
 	// evict other clients' sessions. Only [ServerOptions].AuthorizeRequest sees it.
 	OperationRegisterSession
+	// OperationWatch is what [Client.WatchEvents] sends. [ServerOptions].AuthorizeRequest sees it with Keys set.
+	OperationWatch
 )
 
 // Request is one command or read.
@@ -48,6 +50,14 @@ type Request struct {
 	// StartedAt is the time from which RetryTimeout counts. The default is the time of the call. Set it if this request
 	// continues the work of an earlier one.
 	StartedAt time.Time
+	// Deadline, if set, ends the request with context.DeadlineExceeded, as that of the context of [Client.Do] does. A host
+	// drops a read whose deadline has passed.
+	Deadline time.Time
+	// MinIndex, if set, lets a replica that has applied that index answer a read without a read barrier. The read is then not
+	// linearizable, but sees the request whose [Reply].Index that was, and everything before it.
+	MinIndex uint64
+	// Keys are those of an OperationWatch.
+	Keys termraft.KeySet
 }
 
 // Value is a service's result of a command or a query.

@@ -58,7 +58,7 @@ type ServerOptions struct {
 	// [ErrInvalidRequest].
 	Validate func(operation Operation, data []byte) error
 	// AuthorizeRequest, if set, sees each command and query that Validate has accepted, and each
-	// [OperationRegisterSession]. It must not retain request.Data. Its error reaches the client as access.ErrForbidden,
+	// [OperationRegisterSession] and [OperationWatch]. It must not retain request.Data. Its error reaches the client as access.ErrForbidden,
 	// and is not retried.
 	AuthorizeRequest func(caller *Caller, request Request) error
 	// SelectPriority, if set, sees each command and query that AuthorizeRequest has accepted, and must not retain
@@ -78,6 +78,7 @@ type Server struct {
 	clusterID       string
 	incarnation     atomic.Uint64 // see getIncarnation
 	electionTimeout time.Duration
+	startedAt       time.Time
 	options         ServerOptions
 	controlSlots    *semaphore.Weighted
 	groupLocations  lookupCache[termraft.GroupID]
@@ -108,7 +109,7 @@ func NewServer(host *termraft.Host, options ServerOptions) *Server {
 	options.Logger = guard.WrapLogger(cmp.Or(options.Logger, slog.Default()))
 	server := &Server{
 		host: host, clusterID: info.ClusterID, electionTimeout: info.ElectionTimeout, options: options,
-		controlSlots: semaphore.NewWeighted(maxControlRequests),
+		startedAt: time.Now(), controlSlots: semaphore.NewWeighted(maxControlRequests),
 	}
 	server.groupLocations = lookupCache[termraft.GroupID]{server: server, fetch: server.fetchVoters}
 	server.hostAddresses = lookupCache[termraft.HostID]{server: server, fetch: server.fetchAddress}

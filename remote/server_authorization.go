@@ -61,7 +61,13 @@ func (s *Server) checkRequest(caller *Caller, request *wireRequest) error {
 		checked.Operation = request.opcode.getOperation()
 	case request.opcode == opcodeRegisterSession:
 		return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationRegisterSession})
-	case request.opcode.isLookup(),
+	case request.opcode == opcodeWatch:
+		watch, err := decodeWatchRequest(request.data)
+		if err != nil {
+			return err
+		}
+		return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationWatch, Keys: watch.keys})
+	case request.opcode == opcodeAddCredit, request.opcode == opcodeCancel, request.opcode.isLookup(),
 		(request.opcode == opcodeProbe || request.opcode == opcodeReportProgress) && len(request.data) == 0:
 		return nil
 	default:

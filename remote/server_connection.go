@@ -39,6 +39,8 @@ type serverConnection struct {
 	inFlightCount atomic.Int64
 	// queryBytes is the size of the queries in flight.
 	queryBytes atomic.Int64
+	// writtenAt is the time from the server's start to the end of the last write.
+	writtenAt atomic.Int64
 	// progressID is the ID of the latest opcodeReportProgress, or 0. Only the reader of requests uses it.
 	progressID uint64
 	// hasDeferredRefusal says that an opcodeReportProgress has been answered after the caller's decommission. Only the
@@ -53,6 +55,8 @@ type serverConnection struct {
 	// isEstablished says that the reply to the handshake has been written.
 	isEstablished bool
 	output        output
+	pendingReads  map[uint64]*pendingRead
+	watches       connectionWatches
 }
 
 // startHandshake waits for the client's first bytes without a goroutine, because thousands may connect at once. The wait
@@ -114,7 +118,7 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) (_ []byte, err e
 		c.caller = c.server.identifyCaller(c.conn)
 		c.mayBeHost = c.server.mayNameHost(c.caller.Certificate)
 		reply.leader = c.server.host.ID()
-		reply.Value.Data = []byte(c.server.clusterID)
+		reply.Value.Data, reply.callDuration = []byte(c.server.clusterID), revisionOptions
 		reply.Index, reply.Term = c.server.getIncarnation(), reportsIncarnation
 	} else {
 		reply.Reply = newFailure(termraft.NotLeader, refusal)
@@ -145,6 +149,7 @@ func (c *serverConnection) announceShutdown() {
 	if c.isEstablished {
 		c.addReply(&wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, termraft.ErrClosed)})
 		c.startOutputTasks()
+		c.endWatches(termraft.ErrClosed)
 	}
 }
 
@@ -160,6 +165,10 @@ func (c *serverConnection) close() {
 	c.mutex.Lock()
 	wasClosed := c.isClosed
 	c.isClosed = true
+	for _, read := range c.pendingReads {
+		read.cancel()
+	}
+	c.endWatches(net.ErrClosed)
 	c.output.queries, c.output.repeatedQueries = nil, nil
 	if c.poller != nil {
 		c.poller.Unwatch(c.socket)

@@ -15,8 +15,9 @@ import (
 // connectionSet is what the connections of one listener share, so that an idle one needs no goroutine: the wait for
 // input, and the wait for the results of library calls.
 type connectionSet struct {
-	server      *Server
-	completions *termraft.CompletionQueue[serverCall]
+	server       *Server
+	completions  *termraft.CompletionQueue[serverCall]
+	watchMonitor *watchMonitor
 	// getPoller starts the poller for the first connection that has a socket. It returns nil if that has failed.
 	getPoller func() *listen.Poller
 	// The accept loop and the open connections are users of the pool.
@@ -37,10 +38,12 @@ func (s *Server) startConnectionSet() *connectionSet {
 	set := &connectionSet{
 		server: s, completions: termraft.NewCompletionQueue[serverCall](),
 		connections: map[*serverConnection]struct{}{}, workerPool: newWorkerPool(),
+		watchMonitor: newWatchMonitor(s.electionTimeout),
 	}
 	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
 	set.acquireSocket()
 	s.goroutines.Go(func() { set.dispatchCompletions(ctx) })
+	s.goroutines.Go(func() { set.watchMonitor.runChecks(ctx) })
 	s.goroutines.Go(func() {
 		defer cancel()
 		defer context.AfterFunc(s.draining, func() { set.visitConnections((*serverConnection).announceShutdown) })()

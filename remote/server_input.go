@@ -37,6 +37,8 @@ type serverCall struct {
 	opcode     opcode
 	querier    Querier
 	query      []byte
+	read       *pendingRead // nil unless opcode is cancelable
+	minIndex   uint64
 	// epoch is the StateEpoch of group before the barrier of a read.
 	group *termraft.Group
 	epoch termraft.StateEpoch
@@ -161,9 +163,13 @@ func (c *serverConnection) handleRequest(request *wireRequest) (reply *wireReply
 	case request.opcode == opcodeReportProgress:
 		c.progressID = request.id
 		c.reportProgress()
+	case request.opcode == opcodeAddCredit:
+		c.addWatchCredit(request)
+	case request.opcode == opcodeCancel:
+		c.cancelRequest(request.id)
 	case c.inFlightCount.Load() >= maxInFlightPerConnection:
 		err = errConnectionOverloaded
-	case request.opcode.isRead() && c.queryBytes.Load()+int64(len(request.data)) > maxQueryBytesPerConnection:
+	case request.opcode.isCancelable() && c.queryBytes.Load()+int64(len(request.data)) > maxQueryBytesPerConnection:
 		err = errQueriesOverloaded
 	case request.opcode.isLookup() || request.opcode == opcodeRegisterSession:
 		reply, err = c.startControlRequest(request)
@@ -200,7 +206,14 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 		call.group, call.epoch = replica.Group, replica.Group.GetStateEpoch()
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
-		c.set.completions.Add(group.ReadBarrierAsync(), call)
+		if request.opcode.isCancelable() {
+			call.read = c.addPendingRead(request)
+		}
+		if call.minIndex = request.options.minIndex; call.minIndex != 0 && request.opcode.isRead() {
+			c.set.completions.Add(group.ReadBarrierAtAsync(call.minIndex), call)
+		} else {
+			c.set.completions.Add(group.ReadBarrierAsync(), call)
+		}
 	}
 	return nil
 }

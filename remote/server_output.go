@@ -109,9 +109,15 @@ func (c *serverConnection) addCompletion(completion *termraft.Completion[serverC
 		return false
 	case completion.Err == nil && completion.Tag.opcode.isRead():
 		o.queries = append(o.queries, *completion)
+	case completion.Err == nil && completion.Tag.opcode == opcodeWatch:
+		if completion.Err = c.startWatch(completion); completion.Err == nil {
+			c.releaseRead(&completion.Tag)
+			return false
+		}
+		completion.Result.Outcome = termraft.NotLeader
+		fallthrough
 	default:
-		c.queryBytes.Add(-int64(len(completion.Tag.query)))
-		completion.Tag.query = nil
+		c.releaseRead(&completion.Tag)
 		batch := o.getBatch()
 		batch.completions = append(batch.completions, *completion)
 	}
@@ -164,6 +170,9 @@ func (c *serverConnection) runNextQuery() {
 	query, isRepeated := popQuery(queries), queries == &o.repeatedQueries
 	o.isRepeatingQuery = o.isRepeatingQuery || isRepeated
 	o.runningQueryCount++
+	if query.Tag.read.isAbandoned() {
+		query.Result.Outcome, query.Err = termraft.NotLeader, errAbandoned
+	}
 	c.startOutputTasks()
 	c.mutex.Unlock()
 	c.runQuery(query, isRepeated)
@@ -188,7 +197,7 @@ func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRep
 
 // addQueryResult queues the reply to a query. The caller holds c.mutex.
 func (c *serverConnection) addQueryResult(result *queryResult) {
-	c.queryBytes.Add(-int64(len(result.query.Tag.query)))
+	c.releaseRead(&result.query.Tag)
 	c.addReply(&result.reply)
 }
 
@@ -267,6 +276,9 @@ func (c *serverConnection) writeFrames(buffer []byte) ([]byte, error) {
 	// A deadline cannot be set on a closed connection, whose write fails too.
 	extendDeadline := func() { _ = c.conn.SetWriteDeadline(time.Now().Add(chunkTimeout)) }
 	extendDeadline()
-	defer func() { _ = c.conn.SetWriteDeadline(time.Time{}) }()
+	defer func() {
+		_ = c.conn.SetWriteDeadline(time.Time{})
+		c.writtenAt.Store(int64(time.Since(c.server.startedAt)))
+	}()
 	return flushBuffer(c.stream, buffer, extendDeadline)
 }

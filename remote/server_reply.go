@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 
@@ -24,11 +25,18 @@ func (s *Server) buildReply(completion *termraft.Completion[serverCall]) wireRep
 	if reply.Err != nil {
 		return reply
 	}
+	if call.opcode.isRead() && result.Index < call.minIndex {
+		reply.Reply = newFailure(termraft.NotLeader, fmt.Errorf("%w: MinIndex is %d, but the group has committed only index %d",
+			ErrInvalidRequest, call.minIndex, result.Index))
+		return reply
+	}
 	reply.Outcome = termraft.Committed
 	value, err := s.computeValue(call, result)
 	switch stateErr := call.checkState(); {
 	case stateErr != nil:
 		reply.Reply = newFailure(termraft.NotLeader, stateErr)
+	case errors.Is(err, errAbandoned):
+		reply.Reply = newFailure(termraft.NotLeader, err)
 	case err != nil:
 		reply.Err = fmt.Errorf("%w: %w", ErrApplication, err)
 	case len(value.Data) > MaxValueBytes:
@@ -49,6 +57,9 @@ func (s *Server) computeValue(call *serverCall, result *termraft.Result) (value 
 		}
 		return s.options.EncodeResult(*result)
 	case call.opcode.isRead() && call.checkState() == nil:
+		if querier, needsContext := call.querier.(ContextQuerier); needsContext {
+			return call.connection.queryWithContext(querier, call)
+		}
 		if querier, needsCaller := call.querier.(CallerQuerier); needsCaller {
 			return querier.QueryAs(&call.connection.caller, call.query)
 		}

@@ -14,10 +14,14 @@ const maxTermCount = 256
 
 const pageLength = 16
 
+// ErrEvicted is a feed.ErrCompacted that other replicas are likely to repeat.
+var ErrEvicted = fmt.Errorf("the next event has left Config.MaxEventBytes: %w", feed.ErrCompacted)
+
 // history holds all events from floor to the end of the entry at position. Its cursors have no lineage.
 type history struct {
-	position wire.Position
-	floor    Cursor
+	position       wire.Position
+	floor          Cursor
+	isFloorEvicted bool
 	// The events have the sequence numbers from firstSequence to before endSequence. Pages spare Apply the copy of a large array.
 	pages                      fifo.Queue[*[pageLength]Event]
 	firstSequence, endSequence uint64
@@ -73,7 +77,7 @@ func (h *history) dropEvents(endSequence uint64) {
 }
 
 func (h *history) raiseFloor(floor Cursor) {
-	h.floor = floor
+	h.floor, h.isFloorEvicted = floor, true
 	for len(h.termStarts) > 1 && h.termStarts[1].Index <= floor.Index {
 		h.termStarts = h.termStarts[1:]
 	}
@@ -103,5 +107,8 @@ func (h *history) checkCursor(cursor Cursor) (isReached bool, err error) {
 }
 
 func (h *history) newCompactedError() error {
-	return fmt.Errorf("this replica has only the events from entry %d on: %w", h.floor.Index, feed.ErrCompacted)
+	if h.isFloorEvicted {
+		return ErrEvicted
+	}
+	return fmt.Errorf("this replica has only the events after entry %d: %w", h.floor.Index, feed.ErrCompacted)
 }

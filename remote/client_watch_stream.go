@@ -1,0 +1,160 @@
+package remote
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
+)
+
+var errWatchUnsupported = fmt.Errorf("%w: the host runs a release without watches", termraft.ErrNotWatchable)
+
+// watchStream is a watch on one host. The client's mutex guards it.
+type watchStream struct {
+	group termraft.GroupID
+	// source, connection and id are those of the attempt that has succeeded first. The others are canceled.
+	source     *endpoint
+	connection *clientConnection
+	id         uint64
+	// avoidsLeader says that the leader has failed to serve this watch, so that a move to it would be undone.
+	avoidsLeader bool
+	// payloads holds the encoded events that the caller has not taken. The watch's window bounds them.
+	payloads   fifo.Queue[[]byte]
+	err        error // follows payloads
+	isReadable chan struct{}
+}
+
+// acceptStream handles the successful first reply to an attempt of call.
+func (c *Client) acceptStream(connection *clientConnection, call *call, reply *wireReply) {
+	if call.isDone {
+		connection.addRequest(&wireRequest{id: reply.id, opcode: opcodeCancel})
+		return
+	}
+	stream := call.stream
+	stream.source, stream.connection, stream.id = connection.endpoint, connection, reply.id
+	stream.avoidsLeader = call.route.leader != nil && (call.isExcluded(call.route.leader, call.excluded) || call.attemptCount > 1)
+	if connection.streams == nil {
+		connection.streams = map[uint64]*watchStream{}
+	}
+	connection.streams[stream.id] = stream
+	if connection.silenceTimer == nil {
+		connection.silenceTimer = time.AfterFunc(c.config.WatchTimeout/2, func() { c.checkSilence(connection) })
+	}
+	stream.handleReply(reply)
+}
+
+func (s *watchStream) handleReply(reply *wireReply) {
+	if reply.Err != nil {
+		s.end(s.connection.describeFailure(reply.Err))
+	} else if len(reply.Value.Data) > 0 {
+		s.payloads.Push(reply.Value.Data)
+		signalChannel(s.isReadable)
+	}
+}
+
+// end makes the client discard the later replies of s.
+func (s *watchStream) end(err error) {
+	if s.err != nil {
+		return
+	}
+	s.err = err
+	signalChannel(s.isReadable)
+	connection := s.connection
+	if delete(connection.streams, s.id); len(connection.streams) == 0 {
+		connection.silenceTimer.Stop()
+		connection.streams, connection.silenceTimer = nil, nil
+	}
+}
+
+func signalChannel(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// cancel ends s on its host too.
+func (s *watchStream) cancel(err error) {
+	if s.err == nil {
+		s.connection.addRequest(&wireRequest{id: s.id, opcode: opcodeCancel})
+		s.end(err)
+	}
+}
+
+func (c *Client) closeStream(stream *watchStream) {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	stream.cancel(context.Canceled)
+	if connection := stream.connection; len(connection.streams) == 0 && c.ctx.Err() == nil {
+		now := time.Now()
+		connection.surplusCheckAt = now.Add(c.getIdleTimeout())
+		c.stopTimersIfIdle(now)
+	}
+}
+
+func (c *Client) takePayload(ctx context.Context, stream *watchStream) (payload []byte, err error) {
+	for {
+		c.mutex.Lock()
+		if stream.payloads.GetLength() > 0 {
+			payload = stream.payloads.GetItems()[0]
+			stream.payloads.Drop(1)
+		} else {
+			err = stream.err
+		}
+		c.mutex.Unlock()
+		if payload != nil || err != nil {
+			return payload, err
+		}
+		select {
+		case <-stream.isReadable:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (c *Client) sendCredit(stream *watchStream, size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stream.err == nil {
+		stream.connection.addRequest(&wireRequest{id: stream.id, opcode: opcodeAddCredit, data: binary.AppendUvarint(nil, uint64(size))})
+	}
+}
+
+// checkSilence moves the watches of a connection whose heartbeats have stopped. It always looks twice, because a client that
+// has been paused has not read its input yet.
+func (c *Client) checkSilence(connection *clientConnection) {
+	c.mutex.Lock()
+	defer c.unlockAndRunCallbacks()
+	if connection.silenceTimer == nil {
+		return
+	}
+	recheckDelay := c.config.WatchTimeout / 10
+	receivedAt := connection.openedAt.Add(time.Duration(connection.receivedAge.Load()))
+	remaining := c.config.WatchTimeout - recheckDelay - time.Since(receivedAt)
+	isSilent := remaining <= 0 && connection.wasSilent
+	if connection.wasSilent = remaining <= 0 && !isSilent; !isSilent {
+		connection.silenceTimer.Reset(max(remaining, recheckDelay))
+		return
+	}
+	connection.setHealth(false)
+	err := connection.describeFailure(fmt.Errorf("%w: no heartbeat for WatchTimeout = %v", termraft.ErrTimeout, c.config.WatchTimeout))
+	for _, stream := range connection.streams {
+		stream.cancel(err)
+	}
+}
+
+// isNeededByWatches reports whether connection has a watch that cannot move to the connection of its group's leader.
+func (c *Client) isNeededByWatches(connection *clientConnection) bool {
+	for _, stream := range connection.streams {
+		leader := c.routes[stream.group].leader
+		if leader == nil || leader == connection.endpoint || !leader.isReady() || !leader.isHealthy || leader.isSlow() ||
+			stream.avoidsLeader || c.config.ReadFromAnyReplica {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,161 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
+)
+
+const (
+	watchCheckInterval = timing.ET / 10
+	// heartbeatsPerTimeout leaves a late heartbeat more than half of the client's timeout.
+	heartbeatsPerTimeout = 3
+	// A watched replica begins a read barrier every barrierInterval, and is stale if that takes barrierTimeout.
+	barrierInterval, barrierTimeout = timing.ET * 4 / 10, timing.ET / 2
+	// progressInterval is the time between two reports of a watch's cursor, which keep it within the events that hosts retain.
+	progressInterval = timing.ET
+)
+
+var (
+	errReplicaStale = fmt.Errorf("%w: the replica is cut off from its group, or behind it", termraft.ErrTimeout)
+	errStateUnread  = fmt.Errorf("%w: the client has not read the state of its watch for %v", termraft.ErrTimeout, chunkTimeout)
+)
+
+// watchMonitor does the periodic work for the watches of one connectionSet. It has no timer while there is none.
+type watchMonitor struct {
+	electionTimeout time.Duration
+	wake            chan struct{}
+
+	// mutex is taken after that of a connection.
+	mutex       sync.Mutex
+	groups      map[*termraft.Group]*watchedGroup
+	connections map[*serverConnection]int // to its number of watches
+}
+
+type watchedGroup struct {
+	watches map[*serverWatch]struct{}
+	// barrier is nil once it has succeeded. Only runChecks uses it, and checkCount, which counts the checks since its start.
+	barrier    *termraft.Future
+	checkCount int
+}
+
+func newWatchMonitor(electionTimeout time.Duration) *watchMonitor {
+	return &watchMonitor{
+		electionTimeout: electionTimeout, wake: make(chan struct{}, 1),
+		groups: map[*termraft.Group]*watchedGroup{}, connections: map[*serverConnection]int{},
+	}
+}
+
+func (m *watchMonitor) addWatch(w *serverWatch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.groups[w.group] == nil {
+		m.groups[w.group] = &watchedGroup{watches: map[*serverWatch]struct{}{}}
+	}
+	m.groups[w.group].watches[w] = struct{}{}
+	m.connections[w.connection]++
+	select {
+	case m.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (m *watchMonitor) removeWatch(w *serverWatch) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if delete(m.groups[w.group].watches, w); len(m.groups[w.group].watches) == 0 {
+		delete(m.groups, w.group)
+	}
+	if m.connections[w.connection]--; m.connections[w.connection] == 0 {
+		delete(m.connections, w.connection)
+	}
+}
+
+func (m *watchMonitor) runChecks(ctx context.Context) {
+	for ctx.Err() == nil {
+		m.mutex.Lock()
+		groups, connections := maps.Clone(m.groups), slices.Collect(maps.Keys(m.connections))
+		m.mutex.Unlock()
+		if len(groups) == 0 {
+			select {
+			case <-m.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		for group, watched := range groups {
+			if err := watched.checkFreshness(group); err != nil {
+				m.endWatches(watched, err)
+			}
+		}
+		now := time.Now()
+		for _, c := range connections {
+			c.checkWatches(now, progressInterval.ToDuration(m.electionTimeout))
+		}
+		sleepFor(ctx, watchCheckInterval.ToDuration(m.electionTimeout))
+	}
+}
+
+// checkFreshness returns an error if the replica may lack events that have committed more than an election timeout ago. It
+// counts checks instead of reading the clock, so a pause of this process is one check.
+func (g *watchedGroup) checkFreshness(group *termraft.Group) error {
+	g.checkCount++
+	if g.barrier != nil {
+		select {
+		case <-g.barrier.Done():
+			_, err := g.barrier.Wait()
+			if g.barrier = nil; err != nil && !errors.Is(err, termraft.ErrOverloaded) {
+				return err
+			}
+		default:
+			if g.checkCount >= int(barrierTimeout/watchCheckInterval) {
+				return errReplicaStale
+			}
+		}
+	}
+	if g.barrier == nil && g.checkCount >= int(barrierInterval/watchCheckInterval) {
+		g.barrier, g.checkCount = group.WithOptions(termraft.CallOptions{Priority: termraft.PriorityHigh}).ReadBarrierAsync(), 0
+	}
+	return nil
+}
+
+func (m *watchMonitor) endWatches(group *watchedGroup, err error) {
+	m.mutex.Lock()
+	watches := slices.Collect(maps.Keys(group.watches))
+	m.mutex.Unlock()
+	for _, w := range watches {
+		w.connection.mutex.Lock()
+		w.connection.endWatch(w, err)
+		w.connection.mutex.Unlock()
+	}
+}
+
+// checkWatches queues the heartbeat and the reports of progress that are due, and ends the watches that pin an unread state.
+func (c *serverConnection) checkWatches(now time.Time, progressInterval time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	watches := &c.watches
+	needsHeartbeat := now.Sub(c.server.startedAt)-time.Duration(c.writtenAt.Load()) >= watches.heartbeatInterval
+	// A report of progress replaces a heartbeat if it can.
+	if elapsed := now.Sub(watches.progressAt); elapsed >= progressInterval || needsHeartbeat && elapsed >= progressInterval-watches.heartbeatInterval {
+		watches.progressAt = now
+		for _, w := range watches.byID {
+			if w.credit > 0 && w.isSynced {
+				c.queueWatch(w)
+			} else if w.credit <= 0 && !w.isSynced && now.Sub(w.creditedAt) > chunkTimeout {
+				c.endWatch(w, errStateUnread)
+			}
+		}
+	}
+	if needsHeartbeat {
+		watches.needsHeartbeat = true
+		c.startWatchSender()
+	}
+}
