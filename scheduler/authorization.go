@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/remote"
@@ -27,6 +28,11 @@ func authorizeRequest(caller *remote.Caller, request remote.Request) error {
 	switch {
 	case caller.WorkerID == "", request.Operation == remote.OperationRegisterSession:
 		return nil
+	case request.Operation == remote.OperationWatch:
+		if !strings.HasPrefix(request.Keys.Key, caller.WorkerID+keySeparator) {
+			return fmt.Errorf("%w: the watch is for %.200q, but the client's certificate names worker %q",
+				access.ErrForbidden, request.Keys.Key, caller.WorkerID)
+		}
 	case request.Operation != remote.OperationRead:
 		command, err := DecodeCommand(request.Data)
 		if err != nil {

@@ -41,6 +41,8 @@ type ClientConfig struct {
 	ElectionTimeout time.Duration
 	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
 	RetryTimeout time.Duration
+	// WatchTimeout is the silence of a host after which its watches move to another. The default is ElectionTimeout.
+	WatchTimeout time.Duration
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
 	// is 262144.
 	MaxInFlight int
@@ -50,7 +52,7 @@ type ClientConfig struct {
 	MaxInFlightPerGroup int
 	// ReadFromAnyReplica spreads reads over all replicas instead of sending them to the leader.
 	ReadFromAnyReplica bool
-	// ObserveAttempt, if set, is called once for every attempt, under the rules for the callback of Send.
+	// ObserveAttempt, if set, is called once for every attempt of a Request, under the rules for the callback of Send.
 	ObserveAttempt func(Attempt)
 }
 
@@ -104,10 +106,13 @@ func NewClient(config ClientConfig) (*Client, error) {
 	remoteConfig := remote.ClientConfig{
 		Seeds: config.Seeds, Addresses: config.Addresses, Placement: config.Placement, TLS: config.TLS, Dial: config.Dial,
 		ElectionTimeout: config.ElectionTimeout, RetryTimeout: config.RetryTimeout, MaxInFlight: config.MaxInFlight,
-		MaxInFlightPerGroup: config.MaxInFlightPerGroup, ReadFromAnyReplica: config.ReadFromAnyReplica,
+		MaxInFlightPerGroup: config.MaxInFlightPerGroup, ReadFromAnyReplica: config.ReadFromAnyReplica, WatchTimeout: config.WatchTimeout,
 	}
 	if config.ObserveAttempt != nil {
 		remoteConfig.ObserveAttempt = func(attempt remote.Attempt) {
+			if attempt.Request.Operation == remote.OperationWatch {
+				return
+			}
 			request := decodeRequest(&attempt.Request)
 			if request.Operation == operationGetLeaseClock {
 				return

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"bytes"
 	"hash/crc32"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // Limits of one group's state. They are constants because every replica must refuse the same commands.
@@ -67,6 +69,8 @@ type state struct {
 	// replicas: it guides the reconciler's proposals and never the result of a command.
 	available      arena[slot]
 	availableOrder list
+	// entry is the one that is being applied, without its Data.
+	entry termraft.Entry
 }
 
 func newState() state {

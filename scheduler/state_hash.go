@@ -43,12 +43,18 @@ func (t *taskRecord) computeHash() uint64 {
 	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state))
 }
 
-// setTaskState changes the replicated fields of task.
+// setTaskState changes the replicated fields of task, and emits the end or the start of its assignment.
 func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker string, attempt, finishClock uint64) {
+	if task.state == TaskAssigned {
+		s.entry.EmitEvent(task.getEventKey(), nil)
+	}
 	s.taskHash -= task.computeHash()
 	task.state = taskState
 	task.worker = worker
 	task.attempt = attempt
 	task.finishClock = finishClock
 	s.taskHash += task.computeHash()
+	if taskState == TaskAssigned {
+		s.entry.EmitEvent(task.getEventKey(), task.appendEventData(nil))
+	}
 }

@@ -118,6 +118,8 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 		return CodeMalformed
 	}
 	previousClock, neededClock := m.state.clock, m.state.needsClock()
+	m.state.entry = *entry
+	m.state.entry.Data = nil
 	code := m.state.applyCommand(&command, entry.Index)
 	if m.state.clock != previousClock {
 		m.tickAppliedAt = time.Now()
