@@ -14,7 +14,7 @@ func newCallerID() uint32 { return 1<<31 | connectionCount.Add(1) }
 
 // selectPriority returns the priority of a command or a query.
 func (s *Server) selectPriority(caller *Caller, request *wireRequest) (_ termraft.Priority, err error) {
-	if s.options.SelectPriority == nil {
+	if s.options.SelectPriority == nil || request.opcode == opcodeWatch {
 		return termraft.PriorityNormal, nil
 	}
 	defer s.recoverPanic(&err)
