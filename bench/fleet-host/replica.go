@@ -35,6 +35,9 @@ func (r *replica) GetObject(key uint32) ([]byte, error) {
 	return ignoreNotFound(r.Get(encodeKey(objectPrefix, key)))
 }
 
+// Unwrap makes the scheduler's assignments watchable.
+func (r *replica) Unwrap() termraft.StateMachine { return r.machine }
+
 // DeleteState implements node.StoredReplica.
 func (r *replica) DeleteState() { r.NewGroupConfig().OnDeleted() }
 

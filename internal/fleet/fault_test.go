@@ -37,6 +37,11 @@ var faultCases = []faultCase{{
 	fields: `"load": "workers", "connect_before_load": true, "tls": true,
 		"faults": [{"at_s": 1, "kind": "kill", "hosts": [0], "duration_s": 0.5}]`,
 }, {
+	name: "watches across a wipe and step-downs", checksP5: true,
+	positiveExtras: []string{"watch_start_p99_ms", "watch_end_p99_ms", "controller_events"},
+	fields: `"load": "workers", "connect_before_load": true, "watches": true, "controllers": 2, "task_fraction": 0.3,
+		"faults": [{"at_s": 1, "kind": "wipe", "hosts": [0]}, {"at_s": 0, "kind": "step_down", "duration_s": 4, "per_second": 2}]`,
+}, {
 	name: "power loss", changesLeader: true, positiveExtras: []string{"power_loss_lost_bytes"},
 	fields: `"faults": [{"at_s": 0.5, "kind": "slow_disk", "hosts": [0, 1, 2], "duration_s": 2, "delay_ms": 300},
 		{"at_s": 1.5, "kind": "power_loss", "hosts": [0, 1, 2], "duration_s": 1}]`,

@@ -71,6 +71,8 @@ type slowMachine struct {
 	faults []*scenario.Fault
 }
 
+func (m *slowMachine) Unwrap() termraft.StateMachine { return m.StateMachine }
+
 func (m *slowMachine) Apply(entry termraft.Entry) any {
 	for _, fault := range m.faults {
 		time.Sleep(min(fault.Delay.Duration(), m.host.getRemainingTime(fault, m.group)))

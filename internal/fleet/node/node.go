@@ -135,7 +135,7 @@ func (n *node) openClient(driverConfig workload.Config) error {
 		n.driver, err = workload.NewObjectDriver(driverConfig, config, n.sendViolation)
 	} else {
 		config := scheduler.ClientConfig{Addresses: schedulerAddresses, Placement: listMembers, TLS: tlsConfig, Dial: n.dialer.dialHost}
-		n.driver, err = workload.NewClientDriver(driverConfig, config)
+		n.driver, err = workload.NewClientDriver(driverConfig, config, n.sendViolation)
 	}
 	return err
 }

@@ -51,6 +51,11 @@ func (n *node) addDriverProgress(progress *Progress) {
 		extra := report.Extra{Name: name, Value: float64(count), Merge: report.MergeSum}
 		progress.Extras = append(progress.Extras, extra)
 	}
+	if watches := &statistics.Watches; n.Scenario.HasWatches {
+		events := report.Extra{Name: "controller_events", Value: float64(watches.ControllerEvents), Merge: report.MergeSum}
+		progress.Extras = appendPercentiles(append(progress.Extras, events), "watch_start", &watches.StartDelay)
+		progress.Extras = appendPercentiles(progress.Extras, "watch_end", &watches.EndDelay)
+	}
 	progress.Extras = appendPercentiles(progress.Extras, GeneratorLatenessName, &statistics.Lateness)
 }
 

@@ -44,3 +44,16 @@ func GetCommandAttempt(command *scheduler.Command) (attempt uint64, exists bool)
 func AppendFinish(buffer []byte, task, worker string, attempt uint64) []byte {
 	return scheduler.AppendFinishAttempt(buffer, task, worker, attempt)
 }
+
+// WatchAssignments passes the events of a watch to handleEvent, and returns its error.
+func WatchAssignments(
+	ctx context.Context, client *scheduler.Client, group termraft.GroupID, worker string, handleEvent func(Assignment),
+) error {
+	for event, err := range client.WatchAssignments(ctx, group, worker) {
+		if err != nil {
+			return err
+		}
+		handleEvent(Assignment{Worker: event.Worker, Task: event.Task, Attempt: event.Attempt, IsEnded: event.IsEnded})
+	}
+	return nil
+}

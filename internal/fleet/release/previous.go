@@ -4,6 +4,7 @@ package release
 
 import (
 	"context"
+	"errors"
 	"net/url"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -11,7 +12,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
 
-// These are the functions of current.go for a library without roles, lease clocks in commands, and attempts.
+// These are the functions of current.go for a library without roles, lease clocks in commands, attempts and watches.
 
 func MakeClientURI(clusterID string) *url.URL { return trust.MakeClientURI(clusterID, "fleet") }
 
@@ -29,4 +30,8 @@ func GetCommandAttempt(*scheduler.Command) (attempt uint64, exists bool) { retur
 
 func AppendFinish(buffer []byte, task, worker string, _ uint64) []byte {
 	return scheduler.AppendFinishTask(buffer, task, worker)
+}
+
+func WatchAssignments(context.Context, *scheduler.Client, termraft.GroupID, string, func(Assignment)) error {
+	return errors.ErrUnsupported
 }

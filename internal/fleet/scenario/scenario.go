@@ -61,6 +61,8 @@ type Scenario struct {
 	DisablesRetries    bool         `json:"disable_retries,omitzero"`
 	ConnectsGradually  bool         `json:"connect_gradually,omitzero"`
 	ConnectsBeforeLoad bool         `json:"connect_before_load,omitzero"`
+	HasWatches         bool         `json:"watches,omitzero"`
+	Controllers        int          `json:"controllers,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`
 	ListsAllPeers      bool         `json:"all_peers,omitzero"`

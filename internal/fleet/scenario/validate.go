@@ -65,6 +65,10 @@ func (s *Scenario) validate() error {
 	v.require(!s.ConnectsGradually || s.Load == LoadWorkers, "connect_gradually", true, `needs the load "workers"`)
 	v.require(!s.ConnectsBeforeLoad || s.Load == LoadWorkers && !s.ConnectsGradually, "connect_before_load", true,
 		`needs the load "workers", without connect_gradually`)
+	_, hasUpgrade := s.FindUpgrade()
+	v.require(!s.HasWatches || s.ConnectsBeforeLoad && !hasUpgrade, "watches", true, "needs connect_before_load, and no upgrade")
+	v.require(s.Controllers == 0 || s.HasWatches, "controllers", s.Controllers, "needs watches")
+	requireRange(v, "controllers", s.Controllers, 0, 1000)
 	v.require(slices.Contains([]Layout{"", LayoutRing, LayoutPlanner}, s.Layout), "layout", s.Layout,
 		`must be "ring" or "planner"`)
 	if s.ScatterWidth != 0 {

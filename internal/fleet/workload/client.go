@@ -17,7 +17,7 @@ type clientSender struct {
 }
 
 // NewClientDriver returns a driver that sends from a client with the given addresses, placement and TLS configuration.
-func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Driver, error) {
+func NewClientDriver(config Config, clientConfig scheduler.ClientConfig, reportViolation ViolationFunc) (*Driver, error) {
 	s := &clientSender{slotTable: slotTable{driver: newDriver(config)}}
 	s.onDone, s.driver.sender = s.handleResponse, s
 	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
@@ -30,7 +30,9 @@ func NewClientDriver(config Config, clientConfig scheduler.ClientConfig) (*Drive
 			return nil, err
 		}
 	}
-	s.client, err = scheduler.NewClient(clientConfig)
+	if s.client, err = scheduler.NewClient(clientConfig); config.Scenario.HasWatches {
+		s.driver.watchers = newWatchers(s.client, reportViolation)
+	}
 	return s.driver, err
 }
 

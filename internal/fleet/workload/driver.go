@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -55,6 +56,8 @@ type Driver struct {
 	// workerClients is nil unless the load is scenario.LoadWorkers.
 	workerClients       *workerClients
 	hasConnectedWorkers bool
+	// watchers is nil unless the scenario has watches.
+	watchers *watchers
 
 	random        *rand.Rand
 	randomBytes   []byte
@@ -95,6 +98,7 @@ func (d *Driver) sendsObjects() bool { return d.class >= scenario.FirstObjectCla
 
 // Close ends the requests in flight.
 func (d *Driver) Close() {
+	d.watchers.close()
 	d.workerClients.close()
 	d.sender.close()
 }
@@ -302,7 +306,9 @@ func (d *Driver) Finish(ctx context.Context, origin time.Time) error {
 		time.Sleep(5 * time.Millisecond)
 		err = ctx.Err()
 	}
+	err = cmp.Or(err, d.watchers.waitForEnds(ctx))
 	// The hosts' samples after the load then show whether they have released what the connections held.
+	d.watchers.close()
 	d.workerClients.close()
 	if d.sendsObjects() {
 		d.sender.close()

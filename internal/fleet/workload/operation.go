@@ -122,6 +122,7 @@ func (d *Driver) startOperation(op *operation) {
 		}
 		op.ticket = d.recorder.BeginRequest(request)
 	}
+	d.watchers.recordCommand(op)
 	d.inFlight.Add(1)
 	d.sender.sendOperation(op, command)
 }
@@ -170,6 +171,7 @@ func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
 		d.handleRenewal(op, reply.Code)
 	case op.kind == finishTask && isOK:
 		d.counters.finishedTasks.Add(1)
+		d.watchers.recordFinish(op.task)
 		group.closeTask()
 	case op.kind == pollTask && isOK && reply.Task.State == scheduler.TaskAssigned &&
 		taskAssignment{reply.Task.Worker, release.GetTaskAttempt(&reply.Task)} != op.task.finished:

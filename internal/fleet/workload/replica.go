@@ -38,6 +38,9 @@ func WrapStateMachine(
 	return &RecordingMachine{Scheduler: inner, History: replica, group: group, reportViolation: reportViolation}
 }
 
+// Unwrap makes the scheduler's assignments watchable.
+func (m *RecordingMachine) Unwrap() termraft.StateMachine { return m.Scheduler }
+
 // AddMemoryStore makes the new machine m hold objects, and returns their store.
 func (m *RecordingMachine) AddMemoryStore() objects.Reader {
 	m.memoryStore = &objects.MemoryStore{}

@@ -20,6 +20,7 @@ type Statistics struct {
 	LiveWorkersExpired, LateWorkersExpired int64
 	// Lateness is the time from an arrival's intended time until the generator released it.
 	Lateness histogram.Histogram
+	Watches  WatchStatistics
 }
 
 type counters struct {
@@ -52,6 +53,6 @@ func (d *Driver) GetStatistics() Statistics {
 		Offered: c.offered, Committed: c.committed.Load(), FinishedTasks: c.finishedTasks.Load(),
 		DeadWorkers: c.deadWorkers.Load(), DeadWorkersExpired: c.deadWorkersExpired.Load(),
 		LiveWorkersExpired: c.liveWorkersExpired.Load(), LateWorkersExpired: c.lateWorkersExpired.Load(),
-		Lateness: c.lateness.Clone(),
+		Lateness: c.lateness.Clone(), Watches: d.watchers.getStatistics(),
 	}
 }

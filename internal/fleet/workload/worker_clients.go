@@ -51,7 +51,8 @@ func (w *workerClients) assignClients(d *Driver) {
 	}
 }
 
-// ConnectWorkers renews each worker's lease through its own client, a few at a time. It does nothing without such clients.
+// ConnectWorkers renews each worker's lease through its own client, a few at a time, and then starts the watches. It does
+// nothing without such clients.
 func (d *Driver) ConnectWorkers(ctx context.Context) error {
 	if d.workerClients == nil {
 		return nil
@@ -59,6 +60,7 @@ func (d *Driver) ConnectWorkers(ctx context.Context) error {
 	d.workerClients.assignClients(d)
 	d.hasConnectedWorkers = true
 	workers := d.selectWorkers(func(*worker) bool { return true })
+	defer d.watchers.startWatches(d)
 	return d.repeatUntilApplied(ctx, len(workers), connectConcurrency, func(index int) *operation {
 		return d.newRequest(renewLease, workers[index].group, workers[index].worker, history.Now())
 	})
