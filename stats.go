@@ -137,6 +137,8 @@ type Stats struct {
 	BackgroundWaiters, BackgroundPieceBytes int
 	// UnsealedSyncs counts those of Syncs that wrote their batch only once. See [Config].SealEveryWrite.
 	UnsealedSyncs uint64
+	// OverlappingSyncs counts the batches that were started while an earlier one was being written.
+	OverlappingSyncs uint64
 	// DiskReservedBytes of the data directory's volume are reserved for transfers and databases, and not written yet.
 	DiskReservedBytes int64
 	// IdentityResets counts the times that the host found its data lost, damaged, rolled back or copied.
@@ -170,7 +172,7 @@ func (h *Host) Stats() Stats {
 		PendingBytes: h.quota.Bytes.Load(), BlockedCallers: h.quota.BlockedCount.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		QueriedReads: s.QueriedReads.Load(),
 		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
-		UnsealedSyncs:  s.UnsealedSyncs.Load(),
+		UnsealedSyncs: s.UnsealedSyncs.Load(), OverlappingSyncs: s.OverlappingSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
 		SnapshotsStreamed: s.SnapshotsStreamed.Load(),
 		BackgroundBytes:   budget.TransferredBytes, BackgroundWaitTime: budget.WaitTime,

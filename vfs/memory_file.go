@@ -14,6 +14,8 @@ type memoryInode struct {
 	cache, disk      fileImage
 	dirtyRanges      []byteRange
 	smallestSize     int64 // of cache since the last sync
+	// failureCount counts the syncs that have dropped dirtyRanges.
+	failureCount uint64
 }
 
 func (n *memoryInode) assignIdentity(time int64) {
@@ -39,6 +41,9 @@ type memoryFile struct {
 	path             string
 	epoch            uint64
 	writable, closed bool
+	// failureCount is that of the inode at the first write since the handle's last sync, if isDirty says that there is one.
+	isDirty      bool
+	failureCount uint64
 }
 
 // checkUsable returns an error if the handle is closed, if it lacks the access that operation needs, or if offset is
@@ -85,6 +90,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
 		}
 	}
 	if len(data) > 0 {
+		if !f.isDirty {
+			f.isDirty, f.failureCount = true, inode.failureCount
+		}
 		inode.cache.writeAt(data, offset)
 		inode.dirtyRanges = append(inode.dirtyRanges, byteRange{offset, offset + int64(len(data))})
 		inode.modificationTime = f.memory.advanceClock()
@@ -110,10 +118,15 @@ func (f *memoryFile) Sync() error {
 	if err := f.checkUsable(OperationSync, 0); err != nil {
 		return err
 	}
+	hasLostWrites := f.isDirty && f.failureCount != f.inode.failureCount
+	if f.isDirty = false; hasLostWrites {
+		return newPathError(string(OperationSync), f.path, syscall.EIO)
+	}
 	dirtyRanges := f.inode.dirtyRanges
 	f.inode.dirtyRanges = dirtyRanges[:0]
 	if f.memory.failNextSync {
 		f.memory.failNextSync = false
+		f.inode.failureCount++
 		return newPathError(string(OperationSync), f.path, syscall.EIO)
 	}
 	f.inode.writeBackSize()
@@ -127,7 +140,8 @@ func (f *memoryFile) dropUnsyncedWrites() {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()
 	if f.checkUsable(OperationSync, 0) == nil {
-		f.inode.dirtyRanges = nil
+		f.inode.dirtyRanges, f.isDirty = nil, false
+		f.inode.failureCount++
 	}
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/task"
 )
 
-// measurementIntervalBytes is how much the log writes between two measurements of the volume.
-const measurementIntervalBytes = 1 << 20
-
 // maintenance is the state of runMaintenance.
 type maintenance struct {
 	due chan struct{}
@@ -48,44 +45,6 @@ func (e *Engine) waitForSpaceReport() {
 	case e.maintenance.reportRequests <- posted:
 		<-posted
 	case <-e.stopping:
-	}
-}
-
-// runWriter writes each batch until it succeeds or is withdrawn, and reports every try.
-func (e *Engine) runWriter() {
-	timeout := e.config.Loop.ElectionTimeout
-	unmeasuredBytes := 0
-	for write := range e.writes {
-		unmeasuredBytes += write.Batch.Len() + loop.FrameOverheadBytes
-		for backoff := minDiskBackoff.ToDuration(timeout); ; backoff = min(2*backoff, maxDiskBackoff.ToDuration(timeout)) {
-			startedAt, timing := e.GetTime(), e.Storage.GetBudget().BeginLogWrite()
-			postResult := func(err error) {
-				defer e.Storage.GetBudget().EndLogWrite(timing)
-				duration := e.GetTime() - startedAt
-				e.PostEvent(loop.WriteResult{
-					Number: write.Number, Duration: duration, Err: err, IsWithdrawn: write.IsWithdrawnBy(err),
-				})
-			}
-			isDurable := false
-			err := e.Storage.Log.WriteAndNotify(write.Batch, func() {
-				isDurable = true
-				postResult(nil)
-			})
-			if !isDurable {
-				postResult(err)
-			}
-			isAwaited := e.maintenance.awaitsWrite.Swap(false) || e.Storage.Log.HasDamagedSegment()
-			if isAwaited || unmeasuredBytes >= measurementIntervalBytes || e.Storage.Log.NeedsMaintenance() {
-				unmeasuredBytes = 0
-				e.wakeMaintenance()
-			}
-			if isDurable || write.IsWithdrawnBy(err) {
-				break
-			}
-			if !e.sleep(backoff) {
-				return
-			}
-		}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/deadline"
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/rawio"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -71,9 +72,10 @@ func Start(config Config) (*Engine, error) {
 	// startedAt lies in the past, so that subtracting a timeout from GetTime gives a positive time too.
 	e := &Engine{
 		Storage: config.Storage, config: config, startedAt: time.Now().Add(-time.Hour),
-		writes: make(chan loop.Write, 1), notices: make(chan loop.LogRecord, maxQueuedNotices),
+		writes: make(chan loop.Write, 2*raft.MaxWritesInFlight), notices: make(chan loop.LogRecord, maxQueuedNotices),
 		stopping: make(chan struct{}), loopDone: make(chan struct{}), logDone: make(chan struct{}),
 	}
+	e.round.allowsOverlap = e.Storage.Log.SupportsOverlap()
 	e.inbox.initialize()
 	e.inbox.getTime = e.GetTime
 	e.watchdog = deadline.NewWatchdog(config.Loop.ElectionTimeout, e.GetTime)
@@ -166,6 +168,7 @@ func (e *Engine) runSteps(now time.Duration, input *loop.Input) loop.Demand {
 		part := takeStepInput(&remaining)
 		isLast := len(remaining.Frames) == 0 && len(remaining.Submissions) == 0
 		part.Holds, part.DisableEarlyCommit = input.Holds, e.round.disablesEarlyCommit
+		part.MaxWritesInFlight = e.round.getMaxWriteCount()
 		part.Holds.Frames = input.Holds.Frames || !isLast && e.round.interval > 0
 		output := e.loop.Step(now, &part)
 		if e.dispatch(output); isLast {
@@ -202,7 +205,7 @@ func (e *Engine) dispatch(output *loop.Output) {
 	// Go runs the goroutine that was woken last first. That should be a sender, and not the apply worker, which wakes callers.
 	e.config.EnqueueApplies(output.Applies)
 	if e.round.recordOutput(output); output.Write.Batch != nil {
-		e.writes <- output.Write // the loop has one write in flight
+		e.writes <- output.Write // it has room for the writes in flight, and for withdrawn ones
 	}
 	for _, frame := range output.Frames {
 		attachment := transport.Attachment{Offset: frame.AttachmentOffset, Data: frame.Attachment}

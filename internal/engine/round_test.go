@@ -39,8 +39,9 @@ func checkRoundSteps(t *testing.T, steps []roundStep) {
 		}
 		holds := r.planStep(time.Duration(step.now)*microsecond, events)
 		output := loop.Output{IsWriteHeld: step.isWriteDue && holds.Write}
-		if step.isWriteDue && !holds.Write {
+		if output.WriteCount = r.writeCount; step.isWriteDue && !holds.Write {
 			output.Write.Batch = &wal.Batch{}
+			output.WriteCount++
 		}
 		if r.recordOutput(&output); !holds.Frames {
 			load := hold.Load{

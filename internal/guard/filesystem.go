@@ -66,6 +66,12 @@ func (f filesystem) LockDirectory(path string) (io.Closer, error) {
 	return lock{inner}, nil
 }
 
+// SupportsConcurrentSyncs implements vfs.ConcurrentSyncer. A panic counts as false.
+func (f filesystem) SupportsConcurrentSyncs() bool {
+	isSupported, _ := CallForValue(func() (bool, error) { return vfs.SupportsConcurrentSyncs(f.inner), nil })
+	return isSupported
+}
+
 // MeasureSpace implements vfs.SpaceMeasurer.
 func (f filesystem) MeasureSpace(path string) (vfs.Space, error) {
 	return CallForValue(func() (vfs.Space, error) { return vfs.MeasureSpace(f.inner, path) })

@@ -14,21 +14,22 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// disk tracks the host's one write in flight. Everything that becomes due meanwhile joins the next batch.
+// disk tracks the host's writes in flight. Everything that becomes due meanwhile joins the next batch.
 type disk struct {
-	batch     wal.Batch
-	number    uint64 // of the last batch
-	isWriting bool
-	startedAt time.Duration
-	// stallsAt is the value of Loop.getRunningTime from which the write in flight counts as stalled.
-	stallsAt time.Duration
-	// waiting lists the replicas that have something to store, and writing those in the batch.
+	// writes is a ring, whose writeCount elements up to lastIndex are in flight.
+	writes                [raft.MaxWritesInFlight]pendingWrite
+	writeCount, lastIndex int
+	// maxWriteCount is Input.MaxWritesInFlight.
+	maxWriteCount int
+	number        uint64 // of the last batch
+	// withdrawalCount is the number of results with IsWithdrawn.
+	withdrawalCount uint64
+	// waiting lists the replicas that have something to store.
 	waiting fifo.Queue[*replica]
-	writing []*replica
 
-	// isUnsealed describes the last batch, and sealedAt is the start of the last sealed one. isSealDue asks for the next.
-	isUnsealed, isSealDue bool
-	sealedAt              time.Duration
+	// sealedAt is the start of the last sealed write, and isSealDue asks for the next.
+	isSealDue bool
+	sealedAt  time.Duration
 
 	// isWriteRequested comes from RequestWrite.
 	isWriteRequested bool
@@ -38,6 +39,30 @@ type disk struct {
 
 	err error // set while writes fail or stall
 }
+
+// pendingWrite is one batch on its way to the log.
+type pendingWrite struct {
+	batch     wal.Batch
+	replicas  []*replica
+	sequence  uint64
+	startedAt time.Duration
+	// stallsAt is the value of Loop.getRunningTime from which the write counts as stalled.
+	stallsAt time.Duration
+	// isPrimary says that the batch may hold more than entries. At most one such write is in flight, and it is the one that
+	// storedState and peer.Table refer to.
+	isPrimary  bool
+	isUnsealed bool
+}
+
+func (d *disk) isWriting() bool { return d.writeCount > 0 }
+
+// getWrite returns the write that started age writes before the last one.
+func (d *disk) getWrite(age int) *pendingWrite {
+	return &d.writes[(d.lastIndex+len(d.writes)-age)%len(d.writes)]
+}
+
+func (d *disk) getLastWrite() *pendingWrite   { return d.getWrite(0) }
+func (d *disk) getOldestWrite() *pendingWrite { return d.getWrite(d.writeCount - 1) }
 
 // storedState is what a replica has to store besides its hard state and entries.
 type storedState struct {
@@ -90,28 +115,50 @@ func (l *Loop) hasRecordsDue() bool {
 	return d.waiting.GetLength() > 0 || l.peers.HasWrite() || d.isWriteRequested || l.environment.HasBatchWrite()
 }
 
-// startWrite encodes the next batch, if the previous one has completed and anything is due.
-func (l *Loop) startWrite() {
-	d := &l.disk
-	if d.isWriting || l.holds.Write || !l.isWriteDue() {
-		return
+// canStartWrite reports whether anything is due, and the writes in flight allow another.
+func (l *Loop) canStartWrite() bool {
+	if l.disk.isWriting() {
+		return l.canOverlapWrite()
 	}
-	d.batch.Reset()
-	canWithdraw := l.environment.Space.IsLimited && l.environment.Now >= d.diskFullState.withdrawnUntil && !l.peers.HasIdentityChange()
-	if l.hasRecordsDue() {
-		l.encodeBatch()
-	} else {
-		d.batch.SealEarlierBatches()
-	}
-	d.isUnsealed = l.selectSeal()
-	d.number++
-	d.isWriting = true
-	d.startedAt = l.environment.Now
-	d.stallsAt = l.getRunningTime() + l.environment.ElectionTimeout
-	l.output.Write = Write{Number: d.number, Batch: &d.batch, IsUnsealed: d.isUnsealed, canWithdraw: canWithdraw}
+	return l.isWriteDue()
 }
 
-func (l *Loop) encodeBatch() {
+// startWrite encodes the next batch, if it can start.
+func (l *Loop) startWrite() {
+	d, e := &l.disk, &l.environment
+	if l.holds.Write || !l.canStartWrite() {
+		return
+	}
+	isPrimary, isSealRequired := !d.hasPrimaryWrite(), l.isSealRequired()
+	canWithdraw := e.Space.IsLimited && e.Now >= d.diskFullState.withdrawnUntil && !l.peers.HasIdentityChange()
+	if d.isWriting() { // writes that do not overlap share one buffer
+		d.lastIndex = (d.lastIndex + 1) % len(d.writes)
+		l.stats.OverlappingSyncs.Add(1)
+	}
+	d.number++
+	d.writeCount++
+	w := d.getLastWrite()
+	w.batch.Reset()
+	switch w.isPrimary = isPrimary; {
+	case !isPrimary:
+		l.encodeEntries(w)
+	case l.hasRecordsDue():
+		l.encodeBatch(w)
+	default:
+		w.batch.SealEarlierBatches()
+		e.TakeBatchWrite(0, nil)
+	}
+	l.calls.Load.LogBytes += w.batch.Len()
+	w.isUnsealed = l.selectSeal(&w.batch, isSealRequired)
+	w.startedAt, w.stallsAt = e.Now, l.getRunningTime()+e.ElectionTimeout
+	l.output.Write = Write{
+		Number: d.number, Batch: &w.batch, MayOverlap: w.isUnsealed && d.maxWriteCount > 1, WithdrawalCount: d.withdrawalCount,
+		canWithdraw: canWithdraw,
+	}
+}
+
+// encodeBatch fills a primary write.
+func (l *Loop) encodeBatch(w *pendingWrite) {
 	d := &l.disk
 	d.isWriteRequested = false
 	// A changed identity is stored in one atomic batch with all new replica ids.
@@ -126,7 +173,7 @@ func (l *Loop) encodeBatch() {
 	pieceBytes, takenCount := l.getPieceBytes(), 0
 	var unfinished *replica
 	for _, r := range d.waiting.GetItems() {
-		if d.batch.Len() >= l.config.Limits.BatchBytes && !isAtomic {
+		if w.batch.Len() >= l.config.Limits.BatchBytes && !isAtomic {
 			break
 		}
 		takenCount++
@@ -143,17 +190,16 @@ func (l *Loop) encodeBatch() {
 		if isHeld {
 			continue
 		}
-		d.writing = append(d.writing, r)
-		r.encodeWrite(&d.batch, scope)
+		w.replicas = append(w.replicas, r)
+		r.encodeWrite(&w.batch, scope)
 		r.enterFastPath()
 	}
 	d.waiting.Drop(takenCount)
 	if unfinished != nil {
 		l.queueWrite(unfinished)
 	}
-	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, d.batch.AppendRecord)
-	l.peers.EncodeWrite(&d.batch)
-	l.calls.Load.LogBytes += d.batch.Len()
+	l.environment.TakeBatchWrite(l.config.Limits.BatchBytes, w.batch.AppendRecord)
+	w.sequence = l.peers.EncodeWrite(&w.batch)
 }
 
 func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
@@ -196,8 +242,8 @@ func (r *replica) encodeWrite(batch *wal.Batch, scope writeScope) {
 	}
 }
 
-// WriteResult reports one try of the Write with Number. After an error the driver tries the same batch again,
-// unless Write.IsWithdrawnBy holds for it.
+// WriteResult reports one try of the Write with Number, after all earlier writes have succeeded. After an error the driver
+// tries the same batch again, unless Write.IsWithdrawnBy holds for it. That withdraws the later writes too.
 type WriteResult struct {
 	Number uint64
 	// Duration leaves out the wait for the loop. Zero stands for the time until the step.
@@ -209,31 +255,34 @@ type WriteResult struct {
 
 func (event WriteResult) handle(l *Loop) {
 	d := &l.disk
-	if !d.isWriting || event.Number != d.number {
+	if !d.isWriting() || event.Number != d.number+1-uint64(d.writeCount) {
 		return
 	}
+	w := d.getOldestWrite()
 	if event.IsWithdrawn {
-		l.withdrawWrite()
+		l.withdrawWrites()
 	}
 	if event.Err != nil {
 		l.handleWriteFailure(event.Err)
 		return
 	}
-	d.isWriting = false
-	l.environment.RecordWrite(d.isUnsealed)
-	l.chargeWrittenBatch()
-	l.peers.HandleWritten()
-	for _, r := range d.writing {
-		l.handleWritten(r)
+	d.writeCount--
+	l.environment.RecordWrite(w.isUnsealed)
+	l.chargeWrittenBatch(&w.batch)
+	if l.peers.RecordDurableSequence(w.sequence); w.isPrimary {
+		l.peers.HandleWritten()
 	}
-	d.writing = d.writing[:0]
+	for _, r := range w.replicas {
+		l.handleWritten(r, w.isPrimary)
+	}
+	w.replicas = w.replicas[:0]
 	l.environment.HandleBatchesWritten()
 	l.stats.Syncs.Add(1)
-	if d.isUnsealed {
+	if w.isUnsealed {
 		l.stats.UnsealedSyncs.Add(1)
 	}
-	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-d.startedAt), d.batch.Len())
-	l.stats.SyncLatency.Record(l.environment.Now - d.startedAt)
+	l.monitor.RecordWrite(cmp.Or(event.Duration, l.environment.Now-w.startedAt), w.batch.Len())
+	l.stats.SyncLatency.Record(l.environment.Now - w.startedAt)
 	if d.err != nil {
 		l.recordFailure()
 		l.setDiskError(nil)
@@ -241,12 +290,24 @@ func (event WriteResult) handle(l *Loop) {
 	}
 }
 
-func (l *Loop) handleWritten(r *replica) {
+func (l *Loop) handleWritten(r *replica, isPrimary bool) {
 	s := &r.stored
 	isFlushDue := r.raft.HandleWritten() || r.awaitsWrite()
-	if !isFlushDue && s.writing == nil && s.writingDeletions == nil && !r.raft.ExceedsEvictionThreshold() {
-		return
+	if isPrimary && (s.writing != nil || s.writingDeletions != nil) {
+		l.handleStateWritten(r)
+		isFlushDue = true
 	}
+	if r.raft.ExceedsEvictionThreshold() {
+		r.evictEntries()
+		isFlushDue = true
+	}
+	if isFlushDue {
+		l.markDirty(r)
+	}
+}
+
+func (l *Loop) handleStateWritten(r *replica) {
+	s := &r.stored
 	for _, deletion := range s.writingDeletions {
 		for _, file := range deletion.files {
 			l.removeSnapshotFile(r.id, file)
@@ -258,10 +319,6 @@ func (l *Loop) handleWritten(r *replica) {
 	}
 	s.writing = nil
 	s.writingDeletions = nil
-	if r.raft.ExceedsEvictionThreshold() {
-		r.evictEntries()
-	}
-	l.markDirty(r)
 }
 
 func (l *Loop) handleWriteFailure(cause error) {
@@ -284,14 +341,16 @@ var errDiskStalled = errors.New("a write to the write-ahead log has taken more t
 func (l *Loop) tickDisk() {
 	d := &l.disk
 	e := &l.environment
-	if d.isWriting && d.err == nil && l.getRunningTime() >= d.stallsAt && e.Now >= e.ResumeAt {
+	if d.isWriting() && d.err == nil && l.getRunningTime() >= d.getOldestWrite().stallsAt && e.Now >= e.ResumeAt {
 		l.setDiskError(errDiskStalled)
 		l.addLogRecord(LogRecord{
 			Level: slog.LevelWarn, Message: "the disk is stalled; handing over leadership", Err: d.err,
 		})
 	}
-	if !d.isWriting && e.Now-d.startedAt >= e.ElectionTimeout {
-		d.batch.Shrink()
+	if !d.isWriting() && e.Now-d.getLastWrite().startedAt >= e.ElectionTimeout {
+		for i := range d.writes {
+			d.writes[i].batch.Shrink()
+		}
 	}
 	l.tickSeals()
 	l.updateDiskFull()

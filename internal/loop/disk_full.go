@@ -42,7 +42,7 @@ func (l *Loop) isShortOfSpace() bool {
 
 // selectWriteScope returns the parts of r's changes that fit into the open batch. It postpones the others.
 func (l *Loop) selectWriteScope(r *replica) writeScope {
-	freeBytes := max(l.getWritableBytes()-int64(l.disk.batch.Len()), 0)
+	freeBytes := max(l.getWritableBytes()-int64(l.disk.getLastWrite().batch.Len()), 0)
 	logBytes := r.raft.CountUnwrittenCommandBytes()
 	scope := writeScope{hasLog: logBytes <= freeBytes, hasSnapshot: true}
 	if pending := r.stored.pending; pending != nil {
@@ -80,30 +80,38 @@ func (l *Loop) queuePostponedWrites() {
 	s.postponed = slices.Delete(s.postponed, 0, len(s.postponed))
 }
 
-// withdrawWrite makes everything in the failed batch due again.
-func (l *Loop) withdrawWrite() {
+// withdrawWrites makes everything in the failed batch, and in the later ones, due again.
+func (l *Loop) withdrawWrites() {
 	d := &l.disk
 	e := &l.environment
-	d.isWriting = false
+	d.withdrawalCount++
 	d.diskFullState.withdrawnUntil = e.Now + e.ElectionTimeout
 	e.Space.AvailableBytes = min(e.Space.AvailableBytes, -d.diskFullState.reserveBytes)
 	l.updateDiskFull()
 	e.WithdrawBatchWrite()
 	l.peers.WithdrawWrite()
-	for _, r := range d.writing {
-		s := &r.stored
-		r.raft.WithdrawWrite(s.isWritingCommit)
-		if s.writing != nil {
-			s.writing.wasWithdrawn = true
+	for ; d.isWriting(); d.writeCount-- {
+		w := d.getOldestWrite()
+		for _, r := range w.replicas {
+			r.raft.WithdrawWrite(w.isPrimary && r.stored.isWritingCommit)
+			if w.isPrimary {
+				r.stored.withdrawWrite()
+			}
+			l.markDirty(r)
 		}
-		s.pending = cmp.Or(s.pending, s.writing)
-		s.deletions = append(s.writingDeletions, s.deletions...)
-		s.hasNewBase = s.hasNewBase || s.isWritingBase && s.deletions == nil
-		s.writing = nil
-		s.writingDeletions = nil
-		l.markDirty(r)
+		w.replicas = w.replicas[:0]
 	}
-	d.writing = d.writing[:0]
+}
+
+func (s *storedState) withdrawWrite() {
+	if s.writing != nil {
+		s.writing.wasWithdrawn = true
+	}
+	s.pending = cmp.Or(s.pending, s.writing)
+	s.deletions = append(s.writingDeletions, s.deletions...)
+	s.hasNewBase = s.hasNewBase || s.isWritingBase && s.deletions == nil
+	s.writing = nil
+	s.writingDeletions = nil
 }
 
 // IsWithdrawnBy reports whether the driver must give w up after err, instead of trying it again.

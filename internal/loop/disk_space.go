@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -36,10 +37,10 @@ func (l *Loop) handleSpaceReport(event task.SpaceReport) {
 	l.releaseEndedFetches()
 }
 
-func (l *Loop) chargeWrittenBatch() {
+func (l *Loop) chargeWrittenBatch(batch *wal.Batch) {
 	// No SpaceReport would correct the charge on a volume of unknown size, which would then look full for good.
 	if space := &l.environment.Space; space.IsLimited {
-		space.AvailableBytes -= int64(l.disk.batch.Len()) + FrameOverheadBytes
+		space.AvailableBytes -= int64(batch.Len()) + FrameOverheadBytes
 	}
 }
 

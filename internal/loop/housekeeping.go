@@ -53,7 +53,7 @@ func (l *Loop) getHousekeepingDeadline() time.Duration {
 	switch {
 	case l.housekeeping.waiting.GetLength() == 0:
 		return raft.Never
-	case l.disk.isWriting || l.holds.Holds != (Holds{}):
+	case l.disk.isWriting() || l.holds.Holds != (Holds{}):
 		return max(e.Now, l.housekeeping.startedAt+l.getHousekeepingDuration())
 	}
 	return e.Now
@@ -69,7 +69,7 @@ func (l *Loop) runHousekeeping() {
 	if waitingCount := h.waiting.GetLength(); waitingCount > 0 {
 		elapsedShare := min(1, float64(l.environment.Now-h.startedAt)/float64(l.getHousekeepingDuration()))
 		count := waitingCount + housekeepingPerStep - int(float64(h.totalCount)*(1-elapsedShare))
-		if !l.disk.isWriting && !l.isWriteDue() {
+		if !l.disk.isWriting() && !l.isWriteDue() {
 			count = max(count, housekeepingPerStep)
 		}
 		l.serveHousekeeping(min(waitingCount, max(count, 0)))

@@ -40,7 +40,7 @@ func (l *Loop) advanceTickForWork() {
 
 func (l *Loop) hasHostWork() bool {
 	e := &l.environment
-	return l.disk.isWriting || l.peers.HasDirtyPeers() || l.peers.IsVerifying() || e.Priority <= wire.PrioritySlow
+	return l.disk.isWriting() || l.peers.HasDirtyPeers() || l.peers.IsVerifying() || e.Priority <= wire.PrioritySlow
 }
 
 // joinPeerTick makes an idle host tick along with a peer, if its own tick is at most half a period away. Neighbours

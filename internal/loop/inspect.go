@@ -38,7 +38,7 @@ func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 // CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot.
 func (l *Loop) CountBackgroundWork() int {
 	return l.reads.waiting.GetLength() + l.reads.activeCount + l.saves.countSaves() + l.sender.CountStreams() +
-		l.receiver.CountWork() + l.disk.waiting.GetLength() + len(l.disk.writing)
+		l.receiver.CountWork() + l.disk.waiting.GetLength() + len(l.disk.getLastWrite().replicas)
 }
 
 // CountBatches returns the number of sent and received batches that the host holds.

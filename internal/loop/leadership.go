@@ -21,8 +21,8 @@ func (l *Loop) tickLeadership() {
 		}
 	}
 	var writeAge time.Duration
-	if l.disk.isWriting {
-		writeAge = e.Now - l.disk.startedAt
+	if l.disk.isWriting() {
+		writeAge = e.Now - l.disk.getOldestWrite().startedAt
 	}
 	if l.config.TakeApplyTimes != nil {
 		l.monitor.RecordApplyTimes(l.config.TakeApplyTimes())

@@ -115,6 +115,8 @@ type Input struct {
 	Holds       Holds
 	// DisableEarlyCommit is that of raft.Environment.
 	DisableEarlyCommit bool
+	// MaxWritesInFlight, if above 1, lets a write start before the previous ones have their results.
+	MaxWritesInFlight int
 }
 
 // Output is the work that a step has made due. It is valid until the next step, except for Write and Tasks, which are
@@ -122,9 +124,11 @@ type Input struct {
 type Output struct {
 	Frames []Frame
 	// Write, if its Batch is set, must be written until it succeeds or is withdrawn, with a WriteResult for every try.
-	Write   Write
-	Applies []task.ApplyBatch
-	Tasks   []task.Task
+	Write Write
+	// WriteCount is the number of writes in flight.
+	WriteCount int
+	Applies    []task.ApplyBatch
+	Tasks      []task.Task
 	// Changed lists the groups that have a new View.
 	Changed      []*task.Group
 	LogRecords   []LogRecord
@@ -141,8 +145,10 @@ type Output struct {
 type Write struct {
 	Number uint64 // never regresses; names the batch in its WriteResult
 	Batch  *wal.Batch
-	// IsUnsealed is the result of Batch.OmitSeal.
-	IsUnsealed bool
+	// MayOverlap says that a later write may follow before the result, so that the driver should try wal.Log.BeginWrite.
+	MayOverlap bool
+	// WithdrawalCount is the number of withdrawals that the loop knows of. If the driver has reported more, it drops the write.
+	WithdrawalCount uint64
 
 	canWithdraw bool
 }
@@ -242,6 +248,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.beginStep(now)
 	l.setHolds(input.Holds)
+	l.disk.maxWriteCount = input.MaxWritesInFlight
 	l.environment.DisableEarlyCommit = input.DisableEarlyCommit
 	for _, event := range input.Events {
 		event.handle(l)

@@ -56,7 +56,8 @@ func (l *Loop) holdsData(link *raft.Link) bool {
 // reportDemand sets Output.Demand and Output.IsWriteHeld. It follows finishFrames.
 func (l *Loop) reportDemand() {
 	l.output.Demand = Demand{}
-	l.output.IsWriteHeld = l.holds.Write && !l.disk.isWriting && l.isWriteDue()
+	l.output.IsWriteHeld = l.holds.Write && l.canStartWrite()
+	l.output.WriteCount = l.disk.writeCount
 	if l.holds.Frames {
 		return
 	}

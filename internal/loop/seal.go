@@ -1,26 +1,41 @@
 package loop
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+)
 
 // minFastQuorumTimeout exceeds the usual delay of a thread's wake-up.
 const minFastQuorumTimeout = time.Millisecond
 
-// selectSeal decides whether the batch that has just been encoded is sealed. raft/seal.go describes the rule.
-func (l *Loop) selectSeal() (isUnsealed bool) {
+// isSealRequired reports whether the next write is sealed, whatever it holds. raft/seal.go describes the rule.
+func (l *Loop) isSealRequired() bool {
 	d, e := &l.disk, &l.environment
 	// The first write after a pause is sealed, which costs less than a later write for its seal alone.
-	isDue := d.isSealDue || e.Now-d.sealedAt >= e.GetHeartbeatInterval()
-	if !isDue && !l.config.SealsEveryWrite && !e.MustSeal() && d.batch.OmitSeal() {
-		return true
+	followsPause := e.Now-d.sealedAt >= e.GetHeartbeatInterval()*3/2
+	// A sealed write would overlap no other, and so delay a few percent of the calls. The progress marker replaces it.
+	isOverlapping := d.maxWriteCount > 1 && l.hasRecordsDue()
+	return d.isSealDue && !isOverlapping || followsPause || l.config.SealsEveryWrite || e.MustSeal()
+}
+
+// selectSeal decides whether the batch that has just been encoded is sealed. isRequired is the earlier isSealRequired.
+func (l *Loop) selectSeal(batch *wal.Batch, isRequired bool) (isUnsealed bool) {
+	d, e := &l.disk, &l.environment
+	isUnsealed = !isRequired && batch.OmitSeal()
+	if isUnsealed && d.isSealDue {
+		batch.RequestMarker()
 	}
-	d.isSealDue, d.sealedAt = false, e.Now
-	return false
+	if !isUnsealed || d.isSealDue {
+		d.isSealDue, d.sealedAt = false, e.Now
+	}
+	return isUnsealed
 }
 
 // tickSeals bounds the time for which a write stays unsealed, and adapts the wait for a fast quorum to the disk and the load.
 func (l *Loop) tickSeals() {
 	d, e := &l.disk, &l.environment
-	d.isSealDue = d.isUnsealed || !d.isWriting && e.HasUnsealedWrite()
+	d.isSealDue = d.isWriting() && d.getLastWrite().isUnsealed || !d.isWriting() && e.HasUnsealedWrite()
 	sample := l.monitor.GetSample()
 	// A leader with a slow disk must not wait for its own write.
 	timeout := 2*min(sample.WriteTime, sample.Delay.Peer) + sample.HoldTime + l.getQueueDelay()

@@ -28,7 +28,7 @@ func (l *Loop) getPieceBytes() int {
 // stageEntry returns what the open batch takes of r. If isHeld is set, it has the next piece of r's large entry instead.
 // The large entries of other replicas do not wait for their turn: with several at once, the disk's bandwidth is the limit.
 func (l *Loop) stageEntry(r *replica, pieceBytes int) (scope writeScope, isHeld bool) {
-	s, batch := &l.disk.staging, &l.disk.batch
+	s, batch := &l.disk.staging, &l.disk.getLastWrite().batch
 	scope = writeScope{hasLog: true, hasSnapshot: true}
 	if s.replica == nil {
 		// The last piece goes with the entry's own batch, which takes two syncs.

@@ -12,6 +12,8 @@ type Stats struct {
 	Steps, Syncs, ElectionsWon, SnapshotsSaved, SnapshotsReceived, IdentityResets, Suspicions atomic.Uint64
 	// UnsealedSyncs counts those of Syncs that took one synced write.
 	UnsealedSyncs atomic.Uint64
+	// OverlappingSyncs counts the writes that started while another was in flight.
+	OverlappingSyncs atomic.Uint64
 	// SnapshotsStreamed counts the received snapshots that came from a view.
 	SnapshotsStreamed atomic.Uint64
 	// BusyNanoseconds is the time spent in steps. The driver adds to it.
@@ -44,7 +46,7 @@ func (l *Loop) publishStats() {
 	s.Steps.Store(l.stepCount)
 	s.ElectionsWon.Store(e.ElectionsWon)
 	s.MemoryBytes.Store(int64(e.MemoryBytes))
-	s.IsWriting.Store(l.disk.isWriting)
+	s.IsWriting.Store(l.disk.isWriting())
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
 	hasTicked := l.timers.ticks[0].time == e.Now
 	hasHandedOverAll := e.LeaderCount == 0 && !e.LeadsCatalog && s.Handovers.Load() > 0

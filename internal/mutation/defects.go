@@ -26,7 +26,7 @@ var protocolDefects = []defect{
 	},
 	{
 		"stale completion covers later entries", "raft/storage.go",
-		"r.log.durable = r.log.submitted", "r.log.durable = r.log.last",
+		"r.log.durable = max(r.log.durable, r.log.writeEnds[slot])", "r.log.durable = r.log.last",
 	},
 	{
 		"truncation keeps the submitted index", "raft/log.go",
@@ -36,7 +36,7 @@ var protocolDefects = []defect{
 		"failed write counts as synced", "loop/disk.go",
 		"l.handleWriteFailure(event.Err)\n\t\treturn", "l.handleWriteFailure(event.Err)",
 	},
-	{"withdrawn entries count as submitted", "raft/withdrawal.go", "r.log.submitted = r.log.durable", ""},
+	{"withdrawn entries count as submitted", "raft/withdrawal.go", "r.log.limitWritten(r.log.durable)", ""},
 	{"withdrawn vote counts as stored", "raft/withdrawal.go", "r.stateDirty = r.stateDirty || r.stateWriting", ""},
 	{"withdrawn records count as stored", "raft/withdrawal.go", "r.WithdrawWrite(false)", ""},
 	{"log is not synced", "../vfs/synchronous.go", "return count, f.Sync()", "return count, nil"},
@@ -165,7 +165,7 @@ var protocolDefects = []defect{
 	},
 	{
 		"install counts as durable at once", "raft/log.go",
-		"min(l.durable, commit)", "snapshot.Position.Index",
+		"l.limitWritten(commit)", "l.limitWritten(commit)\nl.durable = snapshot.Position.Index",
 	},
 	{"transfer leaks its slots", "transfer/receiver.go", "r.usedSlots -= transfer.slots", ""},
 	{"stuck transfer blocks compaction", "loop/snapshot.go", "isOverdue := logBytes >", "isOverdue := 0 >"},

@@ -3,9 +3,9 @@ package main
 var engineDefects = []defect{
 	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"database is not synced after a restore", "apply/snapshot.go", "if err == nil && m.Database != nil {", "if false {"},
-	{"failed write is not repeated", "engine/disk.go", "if !e.sleep(backoff) {", "if e.sleep(backoff) || true {"},
-	{"failed write is reported as durable", "engine/disk.go", "postResult(err)", "postResult(nil)"},
-	{"backoff of writes has no bound", "engine/disk.go", "min(2*backoff, maxDiskBackoff.ToDuration(timeout))", "8 * backoff"},
+	{"failed write is not repeated", "engine/writer.go", "&& !e.sleep(backoff)", ""},
+	{"failed write is reported as durable", "engine/writer.go", "postResult(err)", "postResult(nil)"},
+	{"backoff of writes has no bound", "engine/writer.go", "min(2*backoff, maxDiskBackoff.ToDuration(timeout))", "8 * backoff"},
 	{"idle throttle saves bandwidth", "engine/disk.go", "max(t.freeAt, now-20*time.Millisecond)", "t.freeAt"},
 	{"freed space is reported late", "engine/engine.go", "task.HasRemovedFile(work)", "false"},
 	{"calls overtake frames", "engine/engine.go", "frameCount == len(frames)", "true"},

@@ -5,8 +5,8 @@ var roundDefects = []defect{
 	{"distance lengthens the interval", "hold/hold.go", "min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)", "max(2*load.RoundTrip, minPacketInterval)"},
 	{"round's own frames lengthen the interval", "hold/hold.go", "(queueDelay - usualQueueDelay)", "queueDelay"},
 	{"pause counts as a lasting queue", "hold/queue.go", "min(mean-m.floor, maxQueueSample)", "mean - m.floor"},
-	{"slow write holds frames", "engine/round.go", "case r.isWriting && r.writeTime < r.interval:", "case r.isWriting:"},
-	{"round writes twice", "engine/round.go", "Write: now < r.writeStartedAt+r.interval", "Write: false"},
+	{"slow write holds frames", "engine/round.go", "case r.writeCount > 0 && r.writeTime < r.interval:", "case r.writeCount > 0:"},
+	{"round writes twice", "engine/round.go", "Write: r.isWriteEarly(now)", "Write: false"},
 	{"round without work delays the next", "engine/round.go", "!demand.HasSentData", "false"},
 	{"held calls outlast their round", "engine/inbox.go", "len(b.filling.input.Submissions) > 0", "false"},
 }

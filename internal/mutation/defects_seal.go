@@ -25,4 +25,21 @@ var sealDefects = []defect{
 	{"overdue fast quorum waits for a tick", "loop/timer.go", ", l.environment.GetFastQuorumDeadline()", ""},
 	{"seal request is not repeated", "raft/leader.go", "r.repeatSealRequests()", ""},
 	{"seal request has no duration", "raft/seal.go", "e.Now < s.requiredUntil || ", ""},
+
+	// Overlapping writes.
+	{"write completes the later ones", "raft/storage.go", "max(r.log.durable, r.log.writeEnds[slot])", "r.log.submitted"},
+	{"write acknowledges the batches of later ones", "raft/batch_receiver.go", "if b.slot != slot {", "if false {"},
+	{"earlier write completes a vote", "raft/storage.go", "r.stateWriting && r.stateSlot != slot", "false"},
+	{"truncation keeps the ends of writes", "raft/log.go", "min(l.writeEnds[slot], last)", "l.writeEnds[slot]"},
+	{"two primary writes overlap", "loop/overlap.go", "if d.getWrite(age).isPrimary {", "if age < 0 {"},
+}
+
+// overlapDefects are unitDefects.
+var overlapDefects = []defect{
+	{"overlapping frame proves its predecessor", "wal/frame.go", "1+uint64(h.overlapCount)", "1"},
+	{"frame after a torn one is replayed", "wal/recovery.go", "r.endFrame = last.number", "r.endFrame = 0"},
+	{"start writes only the last overlapping frame again", "wal/recovery.go", "r.tailFrames[0].number <= durableFrame", "true"},
+	{"failed overlapping write keeps its segment", "wal/overlap.go", "l.abandonSegment(p.written.file, p.written.offset)", ""},
+	{"superseded frames hide damage", "wal/frame_copy.go", "slices.ContainsFunc(copies, isRetry)", "isRetry(frame{})"},
+	{"unsynced seal replaces a synced one", "wal/seal.go", "s.isLastFrameUnsealed = isUnsealed; !isUnsealed", "s.isLastFrameUnsealed = isUnsealed; true"},
 }

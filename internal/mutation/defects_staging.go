@@ -10,5 +10,5 @@ var stagingDefects = []defect{
 }
 
 var partialWriteDefects = []defect{
-	{"partial write vouches for the whole log", "raft/storage.go", "r.log.submitted = last", "r.log.submitted = r.log.last"},
+	{"partial write vouches for the whole log", "raft/storage.go", "= last, last", "= r.log.last, r.log.last"},
 }

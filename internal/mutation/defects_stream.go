@@ -59,7 +59,8 @@ var streamDefects = []defect{
 	{"refused record is acknowledged", "raft/batch_receiver.go", "report.Exclude(i)", ""},
 	{
 		"queued batch is acknowledged", "raft/batch_receiver.go",
-		"x.writingReplicas = x.writingReplicas[:0]", "x.writingReplicas, x.writingCount = nil, x.unwritten.GetLength()",
+		"x.writingReplicas[slot] = x.writingReplicas[slot][:0]",
+		"x.writingReplicas[slot] = nil\nfor _, b := range x.unwritten.GetItems()[x.writingCount:] {\nb.slot = slot\nx.writingCount++\n}",
 	},
 	{"excluded record is applied", "raft/batch_receiver.go", "m.Includes(i) {", "true {"},
 	{"batch is reused with deferred records", "raft/batch_receiver.go", " || b.deferredCount > 0 ||", " ||"},

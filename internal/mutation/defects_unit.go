@@ -5,6 +5,7 @@ import "slices"
 // unitDefects are in code that the simulator replaces or rarely reaches, or that affects only speed. The tests of the
 // defect's own package must catch each.
 var unitDefects = slices.Concat(
+	overlapDefects,
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
 	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects,
 )

@@ -69,6 +69,7 @@ func TestTrailerHasAWatermarkOnlyOnceCheckedAndDurable(t *testing.T) {
 	table.EncodeWrite(&batch)
 	checkWatermark(second, wire.Watermark{})
 	table.HandleWritten()
+	table.RecordDurableSequence(table.identity.submitted)
 	checkWatermark(second, wire.Watermark{Boot: currentBoot, Sequence: 6})
 	checkWatermark(third, wire.Watermark{})
 }

@@ -28,8 +28,9 @@ func (t *Table) HasIdentityChange() bool { return t.identity.isDirty }
 // HasDirtyPeers reports whether a peer's watermark or application version has yet to be stored.
 func (t *Table) HasDirtyPeers() bool { return len(t.identity.dirtyPeers) > 0 }
 
-// EncodeWrite adds the host's and the peers' changed states to batch, which must have all its other records.
-func (t *Table) EncodeWrite(batch *wal.Batch) {
+// EncodeWrite adds the host's and the peers' changed states to batch. No other such batch may be in flight. It
+// includes AssignSequence.
+func (t *Table) EncodeWrite(batch *wal.Batch) (sequence uint64) {
 	own := &t.identity
 	own.isWriting = own.isDirty
 	own.isDirty = false
@@ -39,22 +40,34 @@ func (t *Table) EncodeWrite(batch *wal.Batch) {
 		own.hasSubmittedFinalization = own.state.IsProtocol6Finalized
 		batch.PutHostState(own.state)
 	}
-	if batch.Len() > 0 {
-		own.submitted++
-	}
-	batch.SetSequence(own.submitted)
+	sequence = t.AssignSequence(batch)
 	for _, p := range own.dirtyPeers {
 		p.isStateDirty = false
 		batch.PutPeerState(p.buildStoredState())
 	}
 	own.dirtyPeers = own.dirtyPeers[:0]
 	own.isPeerWriteDue = false
+	return sequence
+}
+
+// AssignSequence sets and returns the sequence of batch, which must have all its records except peer states.
+func (t *Table) AssignSequence(batch *wal.Batch) uint64 {
+	own := &t.identity
+	if batch.Len() > 0 {
+		own.submitted++
+	}
+	batch.SetSequence(own.submitted)
+	return own.submitted
+}
+
+// RecordDurableSequence records that the batch with sequence is durable.
+func (t *Table) RecordDurableSequence(sequence uint64) {
+	t.identity.durable = max(t.identity.durable, sequence)
 }
 
 // HandleWritten records that the batch of the last EncodeWrite is durable.
 func (t *Table) HandleWritten() {
 	own := &t.identity
-	own.durable = own.submitted
 	own.durableRevision = own.submittedRevision
 	own.isWriting = false
 	t.environment.IsProtocol6Finalized = own.hasSubmittedFinalization

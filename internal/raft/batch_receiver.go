@@ -27,13 +27,13 @@ type batchReceiver struct {
 	collectAt int
 	// uncommitted holds the batches that wait for a BatchCommitted, by number.
 	uncommitted map[uint64]*receivedBatch
-	// unwritten holds the batches that are not durable. The first writingCount of them are in the write in flight.
+	// unwritten holds the batches that are not durable. The first writingCount of them are in the writes in flight.
 	unwritten    fifo.Queue[*receivedBatch]
 	writingCount int
 	// unwrittenBytes is the size of the data of unwritten.
 	unwrittenBytes int
-	// writingReplicas lists the replicas that have taken over records of the write in flight.
-	writingReplicas []*Replica
+	// writingReplicas lists the replicas that have taken over records of each write in flight.
+	writingReplicas [MaxWritesInFlight][]*Replica
 	spare           []*receivedBatch
 
 	// The remaining fields are scratch space.
@@ -62,6 +62,7 @@ type receivedBatch struct {
 	number     uint64
 	receivedAt time.Duration
 	stage      writeStage
+	slot       writeSlot // in stageWriting
 	// isClosed says that the batch has had its BatchCommitted, or has expired.
 	isClosed bool
 	// hasSurplusBuffer says that data exceeds the memory for buffers, and is not kept for reuse.
@@ -234,11 +235,13 @@ func (e *Environment) HasBatchWrite() bool {
 }
 
 // TakeBatchWrite passes the deferred records of the oldest received batches to store: those of at least one batch, and
-// of further ones up to maxBytes. The previous write must have completed.
+// of further ones up to maxBytes. It is the last call for each write.
 func (e *Environment) TakeBatchWrite(maxBytes int, store func(encodedRecord []byte)) {
 	x := &e.receiver
-	for _, b := range x.unwritten.GetItems() {
-		b.stage = stageWriting
+	slot := e.encodingSlot
+	e.encodingSlot = slot.getNext()
+	for _, b := range x.unwritten.GetItems()[x.writingCount:] {
+		b.stage, b.slot = stageWriting, slot
 		x.writingCount++
 		for i := range b.records {
 			if record := &b.records[i]; record.batch != nil {
@@ -251,18 +254,23 @@ func (e *Environment) TakeBatchWrite(maxBytes int, store func(encodedRecord []by
 	}
 }
 
-// HandleBatchesWritten acknowledges the result of the last TakeBatchWrite, which is durable. A record that is no longer
+// HandleBatchesWritten acknowledges the result of the oldest TakeBatchWrite, which is durable. A record that is no longer
 // deferred is excluded, because its replica may have voted, truncated its log or changed its id, and answers itself.
 func (e *Environment) HandleBatchesWritten() {
 	x := &e.receiver
-	for _, r := range x.writingReplicas {
+	slot, writtenCount := e.oldestSlot, 0
+	for _, r := range x.writingReplicas[slot] {
 		// A state machine with a database gets committed entries only once they are durable.
 		if isAwaited := r.commit > r.log.durable; r.HandleWritten() || isAwaited {
 			r.requestFlush()
 		}
 	}
-	x.writingReplicas = x.writingReplicas[:0]
+	x.writingReplicas[slot] = x.writingReplicas[slot][:0]
 	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
+		if b.slot != slot {
+			break
+		}
+		writtenCount++
 		x.finishWrite(b)
 		if b.isOwn() {
 			e.handleOwnBatchWritten(b)
@@ -278,8 +286,9 @@ func (e *Environment) HandleBatchesWritten() {
 			e.commitRecords(b)
 		}
 	}
-	x.unwritten.Drop(x.writingCount)
-	x.writingCount = 0
+	x.unwritten.Drop(writtenCount)
+	x.writingCount -= writtenCount
+	e.oldestSlot = slot.getNext()
 	e.reportOwnWrites()
 }
 

@@ -90,6 +90,9 @@ type Environment struct {
 	// lastMessageOffset is where the latest message starts in its buffer.
 	lastMessageOffset int
 
+	// encodingSlot is that of the next write, and oldestSlot that of the next one to complete.
+	encodingSlot, oldestSlot writeSlot
+
 	sender   batchSender
 	receiver batchReceiver
 	sealing  sealing

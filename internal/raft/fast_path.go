@@ -265,8 +265,9 @@ func (r *Replica) expandRecord(record *receivedRecord) {
 	switch record.batch.stage {
 	case stageQueued:
 	case stageWriting:
-		r.log.submitted = r.log.last
-		e.receiver.writingReplicas = append(e.receiver.writingReplicas, r)
+		slot := record.batch.slot
+		r.log.submitted, r.log.writeEnds[slot] = r.log.last, r.log.last
+		e.receiver.writingReplicas[slot] = append(e.receiver.writingReplicas[slot], r)
 	case stageDurable:
 		r.log.submitted = r.log.last
 		r.log.durable = r.log.last

@@ -26,6 +26,8 @@ type log struct {
 	// submitted is the last index handed to the writer, and durable the last one known to be synced. Truncation lowers
 	// both, so the completion of a write never vouches for entries that have since been replaced.
 	submitted, durable uint64
+	// writeEnds holds the last index that each write in flight makes durable. Truncation lowers these too.
+	writeEnds [MaxWritesInFlight]uint64
 
 	tail      fifo.Queue[wire.Entry]
 	tailBytes int
@@ -147,13 +149,21 @@ func (l *log) truncate(last uint64) {
 	l.release(dropped)
 	l.tail.Truncate(l.tail.GetLength() - len(dropped))
 	l.last = last
-	l.submitted = min(l.submitted, last)
-	l.durable = min(l.durable, last)
+	l.limitWritten(last)
 	l.termStarts = l.termStarts[:l.countTermsUpTo(last)]
 	l.lastTerm = l.findTerm(last)
 	l.lastTermIndex = last
 	for len(l.history) > 1 && l.getMembership().Position.Index > last {
 		l.history = l.history[:len(l.history)-1]
+	}
+}
+
+// limitWritten makes the entries after last count as neither durable nor submitted.
+func (l *log) limitWritten(last uint64) {
+	l.submitted = min(l.submitted, last)
+	l.durable = min(l.durable, last)
+	for slot := range l.writeEnds {
+		l.writeEnds[slot] = min(l.writeEnds[slot], last)
 	}
 }
 
@@ -189,8 +199,7 @@ func (l *log) compact(index uint64) {
 // replace drops every entry and restarts the log after snapshot. Only committed entries still count as durable.
 func (l *log) replace(snapshot *wire.Snapshot, commit uint64) {
 	l.truncate(l.getFirstInMemory() - 1)
-	l.submitted = min(l.submitted, commit)
-	l.durable = min(l.durable, commit)
+	l.limitWritten(commit)
 	l.base = snapshot.Position
 	l.last = snapshot.Position.Index
 	l.lastTerm = snapshot.Position.Term

@@ -31,8 +31,9 @@ type Replica struct {
 	state wire.HardState
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
 	stateDirty, stateWriting bool
-	commitDirty              bool  // the commit index must be stored even without entries
-	grant                    grant // a vote that waits for its write
+	stateSlot                writeSlot // of stateWriting
+	commitDirty              bool      // the commit index must be stored even without entries
+	grant                    grant     // a vote that waits for its write
 	following                following
 	// slot is the index of the replica's hotState, and bypassed the result of TakeBypassed.
 	isOnFastPath bool

@@ -4,6 +4,14 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+// MaxWritesInFlight bounds a host's unfinished writes. They complete in order, and at most one has hard states.
+const MaxWritesInFlight = 3
+
+// writeSlot identifies a write in flight. TakeBatchWrite ends the encoding of a write, and HandleBatchesWritten its completion.
+type writeSlot uint8
+
+func (s writeSlot) getNext() writeSlot { return (s + 1) % MaxWritesInFlight }
+
 // Write is what a replica has to store. Entries is valid until the next call on the replica.
 type Write struct {
 	State    wire.HardState
@@ -19,7 +27,10 @@ func (r *Replica) HasWrite() bool {
 	return r.stateDirty || r.commitDirty || r.log.submitted < r.log.last
 }
 
-// TakeWrite returns the changes since the previous write, which must have completed. After InstallSnapshot has
+// HasOnlyEntriesToWrite reports whether TakeWrite would return neither a hard state nor a commit index that is due by itself.
+func (r *Replica) HasOnlyEntriesToWrite() bool { return !r.stateDirty && !r.commitDirty }
+
+// TakeWrite returns the changes since the previous write. After InstallSnapshot has
 // discarded the log, the caller stores the snapshot in the same batch, before the entries.
 func (r *Replica) TakeWrite() Write { return r.TakeWriteUpTo(r.log.last) }
 
@@ -35,9 +46,11 @@ func (r *Replica) TakeWriteUpTo(last uint64) Write {
 	if last < r.log.last {
 		write.Commit = min(r.commit, last)
 	}
-	r.stateWriting = r.stateDirty
-	r.stateDirty = false
-	r.log.submitted = last
+	slot := r.environment.encodingSlot
+	if r.stateDirty {
+		r.stateDirty, r.stateWriting, r.stateSlot = false, true, slot
+	}
+	r.log.submitted, r.log.writeEnds[slot] = last, last
 	return write
 }
 
@@ -57,10 +70,11 @@ func (r *Replica) FindUnwrittenEntry(minBytes int) *wire.Entry {
 
 func (l *log) getUnwritten() []wire.Entry { return l.getTail(max(l.submitted, l.base.Index) + 1) }
 
-// HandleWritten records that the result of the last TakeWrite is durable. It reports whether a Flush is due.
+// HandleWritten records that the replica's part of the oldest write in flight is durable. It reports whether a Flush is due.
 func (r *Replica) HandleWritten() bool {
-	r.stateWriting = false
-	r.log.durable = r.log.submitted
+	slot := r.environment.oldestSlot
+	r.stateWriting = r.stateWriting && r.stateSlot != slot
+	r.log.durable = max(r.log.durable, r.log.writeEnds[slot])
 	if r.leadership != nil {
 		return r.recordOwnMatch()
 	}

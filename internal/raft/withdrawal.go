@@ -16,13 +16,13 @@ func (r *Replica) CountUnwrittenCommandBytes() (size int64) {
 	return size
 }
 
-// WithdrawWrite undoes the last TakeWrite, whose result has not become durable. hasCommit is its Write.HasCommit.
+// WithdrawWrite undoes every TakeWrite whose result has not become durable. hasCommit is their Write.HasCommit.
 func (r *Replica) WithdrawWrite(hasCommit bool) {
 	r.leaveFastPath()
 	r.stateDirty = r.stateDirty || r.stateWriting
 	r.stateWriting = false
 	r.commitDirty = r.commitDirty || hasCommit
-	r.log.submitted = r.log.durable
+	r.log.limitWritten(r.log.durable)
 }
 
 // ExpandUnwrittenRecords hands the deferred records that are not durable to their replicas, which can postpone them.
@@ -37,15 +37,18 @@ func (e *Environment) ExpandUnwrittenRecords() {
 	}
 }
 
-// WithdrawBatchWrite undoes the last TakeBatchWrite. Its records become part of their replicas' next TakeWrite.
+// WithdrawBatchWrite undoes every unfinished TakeBatchWrite. Its records become part of their replicas' next TakeWrite.
 func (e *Environment) WithdrawBatchWrite() {
 	x := &e.receiver
 	e.ExpandUnwrittenRecords()
-	for _, r := range x.writingReplicas {
-		r.WithdrawWrite(false)
-		r.requestFlush()
+	for slot, replicas := range x.writingReplicas {
+		for _, r := range replicas {
+			r.WithdrawWrite(false)
+			r.requestFlush()
+		}
+		x.writingReplicas[slot] = replicas[:0]
 	}
-	x.writingReplicas = x.writingReplicas[:0]
+	e.oldestSlot = e.encodingSlot
 	for _, b := range x.unwritten.GetItems()[:x.writingCount] {
 		b.stage = stageQueued
 	}

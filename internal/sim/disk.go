@@ -109,37 +109,6 @@ func (p *process) scheduleIO(action func()) {
 	})
 }
 
-func (p *process) startWrite(write loop.Write) {
-	p.isWatermarkCurrent = false
-	p.tryWrite(write, p.captureStates(), p.incarnation != 0)
-}
-
-// tryWrite delays the result separately from the write, so that a crash can fall between them.
-func (p *process) tryWrite(write loop.Write, states []capturedState, isInitialized bool) {
-	w := p.host.world
-	p.scheduleIO(func() {
-		p.host.disk.tail.hasFrame, p.host.disk.tail.hasSecondRecord = false, false
-		err := p.storage.Log.Write(write.Batch)
-		if w.trace != nil {
-			w.log("h%d write %d: %v", p.host.id, write.Number, err)
-		}
-		if err == nil {
-			p.host.disk.writeCount++
-			p.host.isInitialized = isInitialized
-			p.recordDurable(states, p.recordFrame())
-		} else if write.IsWithdrawnBy(err) {
-			w.count("withdrawn write")
-		} else {
-			w.count("failed write")
-			p.schedule(w.settings.electionTimeout/8, func() { p.tryWrite(write, states, isInitialized) })
-		}
-		p.schedule(w.drawDuration(w.settings.networkDelay/4), func() {
-			p.PostEvent(loop.WriteResult{Number: write.Number, Err: err, IsWithdrawn: write.IsWithdrawnBy(err)})
-		})
-		p.startMaintenance()
-	})
-}
-
 func (p *process) startMaintenance() {
 	log := p.storage.Log
 	if p.isMaintaining || !log.NeedsMaintenance() {

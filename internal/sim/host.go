@@ -78,6 +78,7 @@ type process struct {
 	// excusedResetCount counts the resets of an uninitialized host, which cannot tell a retired host from a witness.
 	excusedResetCount uint64
 
+	writer        writer
 	isMaintaining bool
 	// echoes holds, by HostID - 1, the watermark that this process last echoed. watermark is the last one of its own.
 	echoes    []echo
@@ -298,7 +299,7 @@ func (p *process) step() {
 		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
 	}
 	// As in the engine's rounds, frames and writes sometimes wait while further input arrives.
-	p.stepInput.Holds = loop.Holds{}
+	p.stepInput.Holds, p.stepInput.MaxWritesInFlight = loop.Holds{}, w.settings.maxWritesInFlight
 	if rate := w.settings.holdRate; rate > 0 {
 		p.stepInput.Holds = loop.Holds{Frames: w.drawChance(rate), Write: w.drawChance(rate)}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,7 +16,8 @@ import (
 func drawTailLossSettings(random *rand.Rand) settings {
 	s := pick(random, drawSettings, drawSettings, drawExtensionSettings)(random)
 	s.callInterval = s.electionTimeout / 40
-	s.diskDelay, s.networkDelay = min(s.diskDelay, s.electionTimeout/100), min(s.networkDelay, s.electionTimeout/100)
+	s.diskDelay = s.electionTimeout / pick[time.Duration](random, 100, 30, 15)
+	s.networkDelay = min(s.networkDelay, s.electionTimeout/100)
 	for count := 1 + len(s.faultKinds)/2; count > 0 && !s.isGraceful; count-- {
 		s.faultKinds = append(s.faultKinds, faultKind{name: "tail loss", inject: injectTailLoss})
 	}
@@ -40,7 +42,10 @@ func TestSeedsWithLostTails(t *testing.T) {
 		}
 		return !t.Failed()
 	})
-	for _, name := range []string{"unsealed write", "lost an unsealed tail", "audit without the unsealed tail", "seal request"} {
+	for _, name := range []string{
+		"unsealed write", "lost an unsealed tail", "audit without the unsealed tail", "seal request",
+		"write ended before an earlier one", "overlapping write failed",
+	} {
 		if t.Logf("%s: %d", name, totals[name]); totals[name] == 0 && *seedCount == 0 {
 			t.Errorf("no seed reached %q", name)
 		}

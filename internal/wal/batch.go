@@ -18,10 +18,10 @@ type Batch struct {
 	hasFields    bool // a record has a tagged field
 	// needsSeal says that a record must not be lost silently, and isUnsealed is the result of OmitSeal.
 	needsSeal, isUnsealed bool
-	// isSealOnly is set by SealEarlierBatches.
-	isSealOnly bool
-	piece      piece
-	attachment attachment
+	// isSealOnly is set by SealEarlierBatches, and requestsMarker by RequestMarker.
+	isSealOnly, requestsMarker bool
+	piece                      piece
+	attachment                 attachment
 }
 
 // Reset empties the batch and keeps its buffer.
@@ -46,6 +46,9 @@ func (b *Batch) OmitSeal() bool {
 
 // SealEarlierBatches makes Write of an empty batch seal the last frame, instead of adding one.
 func (b *Batch) SealEarlierBatches() { b.isSealOnly = true }
+
+// RequestMarker makes the next Maintain advance the progress marker. That seals the earlier batches, and delays no write.
+func (b *Batch) RequestMarker() { b.requestsMarker = true }
 
 // AppendEntries drops the group's entries at and after entries[0].Index, appends entries, and raises the commit index
 // to commitIndex. If entries is empty it only raises the commit index.

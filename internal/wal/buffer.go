@@ -35,6 +35,9 @@ func (l *Log) releaseFrameBuffer() {
 		if size := cap(l.frameBuffer); isQuiet && size > maxQuietBufferBytes || size > 4*len(l.frameBuffer) {
 			l.frameBuffer, l.copies.buffer = nil, nil
 		}
+		if len(l.overlap.pending) == 0 && l.writeOffset > 0 { // otherwise an abandoned write may still run
+			l.overlap.closeSpareWrites()
+		}
 	}
 }
 

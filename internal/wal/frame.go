@@ -16,7 +16,8 @@ const (
 	scanWindowBytes  = 1 << 20
 )
 
-// frameHeader precedes the records of one Write. A frame is written only after its predecessor is durable.
+// frameHeader precedes the records of one Write. A frame is written only after its predecessors are durable, except for
+// the last overlapCount of them.
 type frameHeader struct {
 	logID             uint64 // random; first in the encoding, so that recovery can search for it
 	segmentNumber     uint64
@@ -28,6 +29,15 @@ type frameHeader struct {
 	paddingBytes      uint32
 	precedingChecksum uint32 // bodyChecksum of the preceding frame
 	bodyChecksum      uint32 // continues precedingChecksum
+	overlapCount      uint8  // encoded in the high bits of paddingBytes
+}
+
+// overlapShift is the position of overlapCount in the encoding of paddingBytes, and so limits Options.BlockBytes.
+const overlapShift = 28
+
+// getDurableFrame returns the number of the last frame that was durable when the write of h began.
+func (h *frameHeader) getDurableFrame() uint64 {
+	return h.number - min(1+uint64(h.overlapCount), h.number)
 }
 
 func (h *frameHeader) countFrameBytes() int64 {
@@ -46,7 +56,7 @@ func (h *frameHeader) encodeInto(frame []byte, fileNumber uint64, offset int64) 
 		header = wire.AppendFixed64(header, value)
 	}
 	for _, value := range [...]uint32{
-		h.acknowledgedLoss, h.bodyBytes, h.paddingBytes, h.precedingChecksum, h.bodyChecksum,
+		h.acknowledgedLoss, h.bodyBytes, h.paddingBytes | uint32(h.overlapCount)<<overlapShift, h.precedingChecksum, h.bodyChecksum,
 	} {
 		header = binary.LittleEndian.AppendUint32(header, value)
 	}
@@ -60,6 +70,7 @@ func decodeFrameHeader(data []byte, fileNumber uint64, offset int64) (header fra
 		sequence: d.ReadFixed64(), acknowledgedLoss: d.ReadFixed32(), bodyBytes: d.ReadFixed32(),
 		paddingBytes: d.ReadFixed32(), precedingChecksum: d.ReadFixed32(), bodyChecksum: d.ReadFixed32(),
 	}
+	header.overlapCount, header.paddingBytes = uint8(header.paddingBytes>>overlapShift), header.paddingBytes%(1<<overlapShift)
 	checksum := d.ReadFixed32()
 	return header, d.Err() == nil && header.number > 0 && checksum == computeHeaderChecksum(data, fileNumber, offset)
 }
@@ -75,7 +86,7 @@ type frame struct {
 type frameScanner struct {
 	logID uint64
 	// The highest numbers in any valid header so far, including headers of frames whose body is not valid.
-	maxFrameNumber, maxSegmentNumber uint64
+	maxFrameNumber, maxDurableFrame, maxSegmentNumber uint64
 
 	file         *segmentFile
 	offset       int64
@@ -120,6 +131,7 @@ func (s *frameScanner) findHeader() (frameHeader, error) {
 		default:
 			if header, valid := decodeFrameHeader(data, s.file.number, s.offset); valid {
 				s.maxFrameNumber = max(s.maxFrameNumber, header.number)
+				s.maxDurableFrame = max(s.maxDurableFrame, header.getDurableFrame())
 				s.maxSegmentNumber = max(s.maxSegmentNumber, header.segmentNumber)
 				return header, nil
 			}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/lorimer-scheduling/termraft/internal/reserve"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -222,8 +223,19 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 	if maxFrameNumber > sealed.frameNumber+1 {
 		*sealed = progressMarker{frameNumber: maxFrameNumber - 1}
 	}
+	// The frames after a failed write may be valid, although its retry has superseded them.
+	for _, tail := range slices.Backward(r.tailFrames) {
+		if slices.ContainsFunc(copies, func(c frame) bool { return c.number == tail.number && c.canReplace(&tail.frameHeader) }) {
+			last = tail.frameHeader
+		}
+	}
 	chain := selectCopyChain(copies, last)
 	if err != nil || len(chain) == 0 {
+		// A copy from a later segment that continues nothing follows a retry that was durable.
+		isRetry := func(c frame) bool { return c.segmentNumber > last.segmentNumber && c.number <= last.number+1 }
+		if r.detectedLoss == wire.LossNone && slices.ContainsFunc(copies, isRetry) {
+			r.reportLoss(wire.LossDamaged, "only superseded writes up to frame %d are valid", last.number)
+		}
 		return err
 	}
 	end := chain[len(chain)-1].getMarker()

@@ -90,6 +90,7 @@ type Log struct {
 	prefersNewSegment bool // the newest segment is to be emptied
 	allowsFields      bool // the durable metadata has formatVersion
 	staging           staging
+	overlap           overlap
 	seals             sealWriter
 	copies            copyWriter
 	indexErr          error // set if the index lacks part of a durable frame
@@ -118,7 +119,7 @@ type Log struct {
 	lastFrame        frameHeader
 	writtenBytes     int64  // recovered, or written since
 	usedSegmentBytes int64  // of the newest segment
-	meanBatchSize    int    // exponential moving average, in bytes
+	meanBatchSize    int    // exponential moving average, in bytes; overlapping batches count as one
 	retiredCount     uint64 // of segments; tells a reader that a file may have been reused
 	schedule         schedule
 	relocation       relocation
@@ -172,6 +173,7 @@ func (l *Log) Close() error {
 }
 
 func (l *Log) closeFiles() error {
+	l.overlap.closeSpareWrites()
 	err := errors.Join(closeSegmentFiles(l.files), l.seals.closeFile(), l.copies.closeFile())
 	if l.unlistedFile != nil {
 		err = errors.Join(err, l.unlistedFile.handle.Close())

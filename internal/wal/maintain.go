@@ -19,18 +19,19 @@ var zeroBytes [zeroFillBytes]byte
 
 // schedule paces maintenance. The log has no clock, so it counts frames.
 type schedule struct {
-	markedFrame     uint64 // named by the progress marker
-	deletionFrame   uint64 // the last frame when Maintain last deleted a file, or found no surplus
-	resumeFrame     uint64 // after an error, NeedsMaintenance is false before this frame
-	metadataIsStale bool
-	demand          demand
+	markedFrame       uint64 // named by the progress marker
+	deletionFrame     uint64 // the last frame when Maintain last deleted a file, or found no surplus
+	resumeFrame       uint64 // after an error, NeedsMaintenance is false before this frame
+	metadataIsStale   bool
+	isMarkerRequested bool // by Batch.RequestMarker
+	demand            demand
 }
 
 // getIntervalFrames returns the number of frames between periodic steps: 256 with the default options.
 func (l *Log) getIntervalFrames() uint64 { return uint64(max(l.segmentBytes/l.blockBytes/16, 4)) }
 
 func (l *Log) isMarkerDue() bool {
-	return l.lastFrame.number >= l.schedule.markedFrame+l.getIntervalFrames()
+	return l.schedule.isMarkerRequested || l.lastFrame.number >= l.schedule.markedFrame+l.getIntervalFrames()
 }
 
 // demand remembers how many segments the log has needed. Snapshots free them in bursts, so under a steady load their
@@ -189,7 +190,7 @@ func (l *Log) prepareSpare() error {
 		err = l.extendSpare(spare, size)
 	} else {
 		piece := zeroBytes[:min(size-filledBytes, zeroFillBytes)]
-		err = l.writeBlocks(spare, piece, filledBytes)
+		err = l.writeBlocks(spare.handle, piece, filledBytes)
 		filledBytes += int64(len(piece))
 	}
 
@@ -268,7 +269,7 @@ func (l *Log) checkListedFiles() error {
 func (l *Log) advanceMarker() error {
 	l.mutex.Lock()
 	marker := l.lastFrame.getMarker()
-	l.schedule.markedFrame = marker.frameNumber
+	l.schedule.markedFrame, l.schedule.isMarkerRequested = marker.frameNumber, false
 	l.mutex.Unlock()
 	if marker == l.marker {
 		return nil

@@ -40,7 +40,7 @@ func (o *Options) applyDefaults() error {
 	switch {
 	case o.FS == nil || o.Random == nil || o.Directory == "":
 		return errors.New("the options FS, Directory and Random are required")
-	case o.BlockBytes < 1 || o.BlockBytes > o.SegmentBytes || o.SegmentBytes > maxSegmentBytes:
+	case o.BlockBytes < 1 || o.BlockBytes > 1<<overlapShift || o.BlockBytes > o.SegmentBytes || o.SegmentBytes > maxSegmentBytes:
 		return fmt.Errorf("BlockBytes is %d and SegmentBytes is %d, expected 0 < BlockBytes <= SegmentBytes <= %d",
 			o.BlockBytes, o.SegmentBytes, maxSegmentBytes)
 	}
@@ -171,9 +171,9 @@ func (l *Log) commitRecovery(listing *directoryListing) error {
 	return l.directory.removeExtraMarkers(listing)
 }
 
-// resumeLog continues an undamaged log. The last frame may have been read from the page cache alone, so resumeLog
-// writes it again, as the first frame of a new segment.
-func (l *Log) resumeLog(r *recovery) error {
+// resumeLog continues an undamaged log. The last frame, and those that it has overlapped, may have been read from the
+// page cache alone, so resumeLog writes each again, as the first frame of a new segment.
+func (l *Log) resumeLog(r *recovery) (err error) {
 	l.files, r.files = r.files, nil
 	for i, file := range l.files {
 		file.size = r.metadata.files[i].size // a larger size may not be durable
@@ -195,7 +195,10 @@ func (l *Log) resumeLog(r *recovery) error {
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
 	lastFrames := r.copiedFrames
 	if len(lastFrames) == 0 {
-		lastFrames = []frame{r.lastFrame}
+		lastFrames = r.tailFrames
+	}
+	if len(lastFrames) == 0 {
+		lastFrames = []frame{{}}
 	}
 	originalOrdinal := l.index.getNewestOrdinal()
 	l.index.segments = slices.Clone(l.index.segments[:len(l.index.segments)-len(r.copiedFrames)])
@@ -206,16 +209,18 @@ func (l *Log) resumeLog(r *recovery) error {
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if len(r.copiedFrames) == 0 && l.lacksSpaceToCopy(&r.lastFrame) {
+	if len(r.copiedFrames) == 0 && l.lacksSpaceToCopy(lastFrames) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
-		return l.rewriteInPlace(&r.lastFrame)
+		for i := 0; i < len(lastFrames) && err == nil; i++ {
+			err = l.rewriteInPlace(&lastFrames[i])
+		}
+		return err
 	}
 
-	var err error
 	if len(lastFrames) == 1 {
 		err = l.rewriteFrames(lastFrames)
-	} else { // the first one alone would have a new checksum, which the copy of the second does not continue
+	} else { // the first one alone would have a new checksum, which the second does not continue
 		err = l.writeToUnlistedFiles(func() error { return l.rewriteFrames(lastFrames) })
 	}
 	if err != nil {
@@ -223,9 +228,16 @@ func (l *Log) resumeLog(r *recovery) error {
 	}
 	l.spares = append(otherFiles, l.spares...)
 	l.index.installGroups(r.groups, func(stored location) location {
-		if i := len(lastFrames) - 1 - int(originalOrdinal-stored.ordinal); i >= 0 && int64(stored.offset) > lastFrames[i].offset {
-			stored.ordinal += l.index.getNewestOrdinal() - originalOrdinal
-			stored.offset -= uint32(lastFrames[i].offset)
+		for i := len(lastFrames) - 1; i >= 0; i-- {
+			laterCount, ordinal := uint16(len(lastFrames)-1-i), originalOrdinal
+			if len(r.copiedFrames) > 0 { // each has its own segment
+				ordinal -= laterCount
+			}
+			if stored.ordinal == ordinal && int64(stored.offset) > lastFrames[i].offset {
+				stored.ordinal = l.index.getNewestOrdinal() - laterCount
+				stored.offset -= uint32(lastFrames[i].offset)
+				break
+			}
 		}
 		return stored
 	})
@@ -236,7 +248,7 @@ func (l *Log) resumeLog(r *recovery) error {
 func (l *Log) rewriteFrames(frames []frame) error {
 	for i, original := range frames {
 		header := original.frameHeader
-		if header.number == 0 {
+		if header.overlapCount = 0; header.number == 0 {
 			header = frameHeader{number: 1, oldestFrame: 1}
 		} else if i > 0 {
 			header.precedingChecksum = l.lastFrame.bodyChecksum
@@ -251,13 +263,17 @@ func (l *Log) rewriteFrames(frames []frame) error {
 	return nil
 }
 
-// lacksSpaceToCopy reports whether a copy of last might take more than a small part of the reserve.
-func (l *Log) lacksSpaceToCopy(last *frame) bool {
-	if last.countFrameBytes() <= minSegmentBytes {
+// lacksSpaceToCopy reports whether a copy of frames might take more than a small part of the reserve.
+func (l *Log) lacksSpaceToCopy(frames []frame) bool {
+	neededBytes := int64(len(frames)-1) * minSegmentBytes // several frames need new files
+	for i := range frames {
+		neededBytes += frames[i].countFrameBytes()
+	}
+	if neededBytes <= minSegmentBytes {
 		return false
 	}
 	space, err := vfs.MeasureSpace(l.directory.fs, l.directory.path)
-	return err == nil && space.FreeBytes < last.countFrameBytes()
+	return err == nil && space.FreeBytes < neededBytes
 }
 
 // rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.

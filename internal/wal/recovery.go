@@ -23,6 +23,11 @@ type recovery struct {
 	copyFile     *segmentFile // set by findCopy
 	copiedFrames []frame      // consecutive; each is the only frame of one of the last segments, whose file is copyFile
 
+	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
+	tailFrames []frame
+	// endFrame, unless it is zero, is the last frame of the newest segment before a torn one.
+	endFrame uint64
+
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
 	lastFrame          frame
@@ -100,11 +105,14 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 		sealed, r.isIncompleteCopy = progressMarker{}, true // a running host's seal may have been copied after its segments
 	}
 	sealed = selectLaterMarker(sealed, r.listing.getOldestMarker())
-	if r.lastFrame.number == sealed.frameNumber && r.lastFrame.segmentNumber < sealed.segmentNumber {
+	if r.lastFrame.number >= sealed.frameNumber && r.lastFrame.segmentNumber < sealed.segmentNumber {
 		r.reportLoss(wire.LossDamaged, "only a superseded write of frame %d is valid", sealed.frameNumber)
 	}
-	// A header proves that the preceding frame was durable. A torn tail is an invalid frame that nothing follows.
-	durableFrame := max(max(r.scanner.maxFrameNumber, 1)-1, sealed.frameNumber)
+	// A torn tail starts with an invalid frame that no header proves durable.
+	durableFrame := max(r.scanner.maxDurableFrame, sealed.frameNumber)
+	for len(r.tailFrames) > 1 && r.tailFrames[0].number <= durableFrame {
+		r.tailFrames = r.tailFrames[1:]
+	}
 	if r.lastFrame.number < durableFrame {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
 			durableFrame, r.lastFrame.number)
@@ -260,7 +268,7 @@ func (r *recovery) visitFrames(position int, visit func(frame) error) error {
 	if r.segments[position].file == r.copyFile {
 		return visit(r.copiedFrames[r.segments[position].firstFrame-r.copiedFrames[0].number])
 	}
-	lastNumber := uint64(math.MaxUint64)
+	lastNumber := cmp.Or(r.endFrame, math.MaxUint64)
 	if position+1 < len(r.segments) {
 		lastNumber = r.segments[position+1].firstFrame - 1
 	}
@@ -284,15 +292,34 @@ func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
 	return position
 }
 
+// findTail sets tailFrames and endFrame, and returns the last frame. A frame after an invalid one that it has overlapped
+// was never acknowledged, unless something proves that one durable, which is then reported as damage.
+func (r *recovery) findTail() (last frame, err error) {
+	err = r.visitFrames(len(r.segments)-1, func(next frame) error {
+		if last.number > 0 && next.number > last.number+1 && next.getDurableFrame() <= last.number {
+			r.endFrame = last.number
+			return nil
+		}
+		var buffer []byte
+		r.tailFrames = slices.DeleteFunc(r.tailFrames, func(earlier frame) bool {
+			isDurable := earlier.number <= next.getDurableFrame()
+			if isDurable {
+				buffer = earlier.body[:0]
+			}
+			return isDurable
+		})
+		next.body = append(buffer, next.body...)
+		last, r.tailFrames, r.endFrame = next, append(r.tailFrames, next), 0
+		return nil
+	})
+	return last, err
+}
+
 func (r *recovery) replaySegments(sealed *progressMarker) error {
 	if len(r.segments) == 0 {
 		return nil
 	}
-	var last frame
-	err := r.visitFrames(len(r.segments)-1, func(next frame) error {
-		last.frameHeader, last.body = next.frameHeader, append(last.body[:0], next.body...)
-		return nil
-	})
+	last, err := r.findTail()
 	if err == nil {
 		err = r.addCopiedFrames(last.frameHeader, sealed)
 	}

@@ -11,7 +11,7 @@ import (
 
 func buildUnsealedBatch(t *testing.T, index uint64) *Batch {
 	var batch Batch
-	batch.AppendEntries(busyGroupID, []wire.Entry{{Index: index, Term: 1, Kind: wire.EntryCommand, Data: make([]byte, 20)}}, index)
+	batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, index)}, index)
 	if !batch.OmitSeal() {
 		t.Fatal("OmitSeal has refused a command")
 	}

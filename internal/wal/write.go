@@ -66,17 +66,23 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	}
 	l.seals.isLastFrameBuffered = written.attachment.data == nil
 
-	l.mutex.Lock()
-	l.commitFrame(&written)
-	l.reclamation.batchBytes += roundUp(int64(batch.Len()), l.blockBytes)
-	l.meanBatchSize += (len(batch.records) - l.meanBatchSize) / 8
-	notify()
-	l.indexErr = l.index.applyWrittenFrame(&written)
-	l.retireSegments(deadCount)
-	l.mutex.Unlock()
-	if piece.data != nil && l.indexErr == nil {
+	err = l.publishFrame(&written, len(batch.records), piece.end-piece.start, deadCount, notify)
+	if piece.data != nil && err == nil {
 		l.writePiece(&piece, gapBytes)
 	}
+	return err
+}
+
+// publishFrame makes the log's state reflect a durable frame, whose batch had recordBytes and pieceBytes.
+func (l *Log) publishFrame(written *writtenFrame, recordBytes, pieceBytes, deadCount int, notify func()) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.commitFrame(written)
+	l.reclamation.batchBytes += roundUp(int64(recordBytes+pieceBytes), l.blockBytes)
+	l.meanBatchSize += (recordBytes*(1+int(written.overlapCount)) - l.meanBatchSize) / 8
+	notify()
+	l.indexErr = l.index.applyWrittenFrame(written)
+	l.retireSegments(deadCount)
 	return l.indexErr
 }
 
@@ -190,24 +196,29 @@ func (l *Log) completeHeader(header *frameHeader, paddingBytes int, bodyParts ..
 
 // writeToSegment is writeBlocks for the newest segment, which offset zero starts. An error ends that segment.
 func (l *Log) writeToSegment(file *segmentFile, data []byte, offset int64) error {
-	err := l.writeBlocks(file, data, offset)
+	err := l.writeBlocks(file.handle, data, offset)
 	if err != nil {
-		l.writeOffset = 0
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		if file.failed = true; offset == 0 {
-			l.releaseFile(file)
-		}
+		l.abandonSegment(file, offset)
 	}
 	return err
 }
 
+// abandonSegment ends the newest segment, after a write at offset of its file has failed.
+func (l *Log) abandonSegment(file *segmentFile, offset int64) {
+	l.writeOffset = 0
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if file.failed = true; offset == 0 {
+		l.releaseFile(file)
+	}
+}
+
 // writeBlocks returns when data is durable. A write that lacked space is repeated whole, so it depends on nothing that
 // the failed one has left in the page cache.
-func (l *Log) writeBlocks(file *segmentFile, data []byte, offset int64) error {
+func (l *Log) writeBlocks(handle *cachedHandle, data []byte, offset int64) error {
 	// A frame that cannot fit must leave the space to delete its file, and to start again.
 	keptBytes := min(int64(len(data)), 4*minSegmentBytes)
-	return l.reserve.RunWrite(int64(len(data)), keptBytes, func() error { return file.handle.writeAndSync(data, offset) })
+	return l.reserve.RunWrite(int64(len(data)), keptBytes, func() error { return handle.writeAndSync(data, offset) })
 }
 
 // commitFrame makes a written frame the last one. It does not apply the frame's records.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -53,6 +54,9 @@ func newFullVolume(inner vfs.FS, isFull func() bool) fullVolume {
 		return nil
 	})}
 }
+
+// SupportsConcurrentSyncs does not call the function of vfs, which the previous release lacks.
+func (v fullVolume) SupportsConcurrentSyncs() bool { return diskfault.SupportsConcurrentSyncs(v.FS) }
 
 func (v fullVolume) MeasureSpace(path string) (vfs.Space, error) {
 	space, err := vfs.MeasureSpace(v.FS, path)

@@ -36,6 +36,9 @@ type directoryChange struct {
 	unlinked *undoLog
 }
 
+// SupportsConcurrentSyncs implements vfs.ConcurrentSyncer. An injected failure loses only the writes of its own descriptor.
+func (d *Disk) SupportsConcurrentSyncs() bool { return SupportsConcurrentSyncs(d.FS) }
+
 // NewDisk returns a disk all of whose present content counts as synced. It replaces linkDirectory, which must be on
 // the same filesystem as the files, by an empty directory.
 func NewDisk(linkDirectory string) (*Disk, error) {

@@ -83,9 +83,10 @@ func (l *undoLog) beginSync(writer *file) (finishSync func(err error)) {
 				continue
 			}
 			switch last := &changes[count-1]; {
+			case writer != nil && last.writer != nil && last.writer != writer:
 			case err != nil:
 				last.hasFailedSync = true
-			case last.hasFailedSync || writer != nil && last.writer != nil && last.writer != writer:
+			case last.hasFailedSync:
 			case count == len(changes):
 				delete(l.pages, offset)
 			default:

@@ -23,6 +23,14 @@ func (v volumeFS) SyncDirectory(path string) error {
 
 func (v volumeFS) MeasureSpace(path string) (vfs.Space, error) { return vfs.MeasureSpace(v.FS, path) }
 
+func (v volumeFS) SupportsConcurrentSyncs() bool { return SupportsConcurrentSyncs(v.FS) }
+
+// SupportsConcurrentSyncs is vfs.SupportsConcurrentSyncs. The benchmarks also compile this package with earlier releases.
+func SupportsConcurrentSyncs(filesystem vfs.FS) bool {
+	syncer, isSyncer := filesystem.(interface{ SupportsConcurrentSyncs() bool })
+	return isSyncer && syncer.SupportsConcurrentSyncs()
+}
+
 func (v volumeFS) wrapFile(inner vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
