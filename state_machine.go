@@ -1,6 +1,7 @@
 package termraft
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -88,6 +89,25 @@ type StagedRestorer interface {
 	DiscardStaged(id uint64) error
 }
 
+// StagedReferencer is a [StagedRestorer] that programs embed. The host then commits a staged snapshot through Restore, so
+// that a type which overrides Restore, for example to reload a cache, is not bypassed.
+type StagedReferencer interface {
+	StagedRestorer
+	// EncodeStagedReference returns the input for which Restore does what CommitStaged(id) does.
+	EncodeStagedReference(id uint64) []byte
+}
+
+// referenceCommitter implements StagedRestorer.
+type referenceCommitter struct {
+	StagedReferencer
+	machine StateMachine
+}
+
+// CommitStaged implements StagedRestorer.
+func (c referenceCommitter) CommitStaged(id uint64) error {
+	return c.machine.Restore(bytes.NewReader(c.EncodeStagedReference(id)))
+}
+
 // SnapshotSizer is an optional interface of the view that [StateMachine].Snapshot returns. It lets the receiver of a
 // stream check its disk space before the transfer.
 type SnapshotSizer interface {
@@ -155,6 +175,9 @@ func findExtensions(machine StateMachine) (extensions apply.Extensions) {
 	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
 		extensions.Database, extensions.Labeler, extensions.Tagger = database, database, database
 		extensions.Stager, _ = machine.(StagedRestorer)
+		if referencer, isReferencer := machine.(StagedReferencer); isReferencer {
+			extensions.Stager = referenceCommitter{referencer, machine}
+		}
 	}
 	extensions.Hasher, _ = machine.(StateHasher)
 	return extensions

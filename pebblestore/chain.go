@@ -107,5 +107,5 @@ func (d *Database) adoptGroups(groups []termraft.GroupID) error {
 			return err
 		}
 	}
-	return d.pebble.Flush()
+	return d.Flush()
 }

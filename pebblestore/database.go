@@ -39,9 +39,15 @@ type Options struct {
 type Database struct {
 	pebble    *pebble.DB
 	options   Options
+	settings  *pebble.Options
 	directory directory
 	reserve   reserve
+	flusher   *flusher
 	reclaimer reclaimer
+	workers   sync.WaitGroup
+	staging   staging
+	// disk is nil until a group has started.
+	disk atomic.Pointer[termraft.Disk]
 
 	groupMutex sync.Mutex
 	groups     map[termraft.GroupID]*groupState
@@ -66,8 +72,10 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
 	d := &Database{options: options, groups: map[termraft.GroupID]*groupState{}}
-	d.reclaimer.database = d
+	d.flusher = newFlusher(d)
+	d.reclaimer = reclaimer{isDue: make(chan struct{}, 1), pending: map[*groupState]struct{}{}}
 	settings, cacheBytes := d.newSettings()
+	d.settings = settings
 	if d.hasCustomComparer = settings.Comparer.Name != pebble.DefaultComparer.Name; d.hasCustomComparer {
 		cacheBytes = 0
 	}
@@ -76,6 +84,9 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, fmt.Errorf("pebblestore: %w", err)
 	}
 	unflushedBytes := int64(settings.MemTableStopWritesThreshold) * int64(settings.MemTableSize)
+	if settings.DisableWAL {
+		unflushedBytes = min(unflushedBytes, 2*minMemtableBytes) // see flusher.runTimer
+	}
 	// One more file is for the manifest and the start of a new log.
 	d.reserve = reserve{targetFileCount: int(unflushedBytes/reserveFileBytes) + 1, semaphore: make(chan struct{}, 1)}
 	if err := d.openPebble(directory, settings); err != nil {
@@ -83,6 +94,8 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, fmt.Errorf("pebblestore: open %q: %w", directory, errors.Join(err, d.values.releaseMemory()))
 	}
 	d.isOpen.Store(true)
+	d.workers.Go(d.flusher.runTimer)
+	d.workers.Go(func() { d.reclaimer.runWorker(d.flusher.ctx) })
 	return d, nil
 }
 
@@ -100,6 +113,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	d.directory = directory{fs: failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}, path: path}
 	settings.FS = blobCheckingFS{d.directory.fs}
 	d.tableFiles.directory = d.directory
+	d.staging = staging{directory: d.directory.getChild(stagingDirectory), snapshots: map[stagedKey]stagedSnapshot{}}
 	found, err := d.directory.verifyOrQuarantine(settings)
 	if err != nil {
 		return err
@@ -108,7 +122,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		d.getGroup(group).chain = chain{serial: serial, hasMarker: true}
 	}
 	if !settings.ReadOnly {
-		if err := d.tableFiles.startTracking(); err != nil {
+		if err := errors.Join(d.tableFiles.startTracking(), d.staging.loadSnapshots()); err != nil {
 			return err
 		}
 	}
@@ -132,7 +146,10 @@ func (d *Database) closePebble() error {
 	if failure := d.failure.Load(); failure != nil {
 		return *failure // Pebble's Close would wait for the lock that the failed write has kept
 	}
-	d.reclaimer.stopWorker()
+	if err := d.flusher.stopAfterFlush(); err != nil {
+		return err
+	}
+	d.workers.Wait()
 	defer d.tableFiles.stopTracking()
 	return errors.Join(d.tableFiles.repairTables(d.tableFiles.repairTable), d.checkAppendedFiles(), d.pebble.Close())
 }
@@ -157,12 +174,22 @@ func (d *Database) runWrite(write func() error) (err error) {
 	return write()
 }
 
+// Flush makes all batches durable that were applied before the call. A host does not need it.
+func (d *Database) Flush() error {
+	if err := d.flusher.waitForFlush(d.flusher.writtenPosition.Load()); err != nil {
+		return err
+	}
+	return d.checkFiles()
+}
+
 // syncLog syncs Pebble's own log, and with it every earlier batch.
 func (d *Database) syncLog() error {
+	return d.runWrite(func() error { return d.pebble.LogData(nil, pebble.Sync) })
+}
+
+// checkFiles repairs what another program has deleted, or fails the database.
+func (d *Database) checkFiles() error {
 	return d.runWrite(func() error {
-		if err := d.pebble.LogData(nil, pebble.Sync); err != nil {
-			return err
-		}
 		return errors.Join(d.tableFiles.repairTablesIfChanged(d.tableFiles.repairTable), d.checkAppendedFiles())
 	})
 }
@@ -172,6 +199,7 @@ func (d *Database) recordFailure(cause error) error {
 	d.failureOnce.Do(func() {
 		err := fmt.Errorf("pebblestore: the database has failed: %w", cause)
 		d.failure.Store(&err)
+		d.flusher.cancel()
 		if d.options.OnFailure == nil {
 			slog.Error("exiting", "error", err)
 			os.Exit(1)

@@ -18,6 +18,10 @@ func (d directory) joinPath(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
 }
 
+func (d directory) getChild(name string) directory {
+	return directory{fs: d.fs, path: d.joinPath(name)}
+}
+
 // syncEntries makes the entries of the subdirectory at names durable, or those of d itself.
 func (d directory) syncEntries(names ...string) error {
 	file, err := d.fs.OpenDir(d.joinPath(names...))

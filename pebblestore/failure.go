@@ -2,11 +2,9 @@ package pebblestore
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,14 +13,14 @@ import (
 )
 
 const (
-	compactionCategory = "pebble-compaction"
-	// fullVolumeDelay paces Pebble, which repeats a failed flush at once.
-	fullVolumeDelay = 100 * time.Millisecond
+	compactionCategory, restoreCategory = "pebble-compaction", "pebblestore-restore"
+	// failedWriteDelay paces Pebble, which repeats a failed flush at once.
+	failedWriteDelay = 100 * time.Millisecond
 )
 
 // failureFS fails the database at the first error of Pebble's own log, before Pebble sees it. Pebble would end some of
 // those with a fatal error of the runtime, which names no cause. It retries the writes of its other files by itself.
-// All writes but those of a compaction may use the reserve.
+// All writes but those of a compaction or a restore may use the reserve.
 type failureFS struct {
 	pebblevfs.FS
 	database      *Database
@@ -41,13 +39,16 @@ func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevf
 // Create implements pebblevfs.FS.
 func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
 	watched := watchedFile{
-		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory,
+		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory && category != restoreCategory,
 	}
 	if err := watched.runWrite(func() (err error) {
 		watched.File, err = fs.FS.Create(name, category)
 		return err
 	}); err != nil {
 		return nil, err
+	}
+	if isTableFile(name) || category == restoreCategory {
+		return &pacedFile{File: watched, disk: &fs.database.disk}, nil
 	}
 	return watched, nil
 }
@@ -95,8 +96,8 @@ func (f watchedFile) checkResult(err error) error {
 	switch {
 	case err != nil && f.isLog:
 		return f.database.recordFailure(err)
-	case isVolumeFull(err):
-		time.Sleep(fullVolumeDelay)
+	case err != nil:
+		time.Sleep(failedWriteDelay)
 	}
 	return err
 }
@@ -129,14 +130,8 @@ func (f watchedFile) SyncData() error { return f.checkResult(f.File.SyncData()) 
 
 // watchEvents returns listener with the handlers that fail the database.
 func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListener {
-	handleFlushEnd, handleCorruption, handleError := listener.FlushEnd, listener.DataCorruption, listener.BackgroundError
-	listener.FlushEnd = func(info pebble.FlushInfo) {
-		handleFlushEnd(info)
-		// Open waits for a flush, which Pebble would repeat without end. A flush without output has an error too.
-		if errors.As(info.Err, new(syscall.Errno)) && !d.isOpen.Load() {
-			_ = d.recordFailure(fmt.Errorf("flush during Open: %w", info.Err))
-		}
-	}
+	handleCorruption, handleError := listener.DataCorruption, listener.BackgroundError
+	d.flusher.addHandlers(&listener)
 	listener.DataCorruption = func(info pebble.DataCorruptionInfo) {
 		d.markDamaged()
 		handleCorruption(info) // the default one fails the database too

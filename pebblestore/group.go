@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,9 @@ type groupState struct {
 	id       termraft.GroupID
 	keys     keySpace
 	chain    chain
+	// writtenPosition is the flusher's position of the last batch, and requiredPosition that of the last one that SyncState
+	// must make durable.
+	writtenPosition, requiredPosition uint64
 
 	cacheEpoch atomic.Uint64
 	// changeCount is odd from before a change of the database until the cache has it too. Reads bypass the cache meanwhile.
@@ -63,7 +67,7 @@ func (g *groupState) runChange(change func() error) error {
 	return err
 }
 
-// commitChanges stores changes, which concern only the group's values, with appliedIndex and historyTag, and closes them.
+// commitChanges stores changes with appliedIndex and historyTag, and closes them.
 func (g *groupState) commitChanges(changes *pebble.Batch, appliedIndex uint64, historyTag string) error {
 	return g.runChange(func() error {
 		marker := encodeMarker(appliedIndex, historyTag)
@@ -71,8 +75,16 @@ func (g *groupState) commitChanges(changes *pebble.Batch, appliedIndex uint64, h
 		if err != nil {
 			return err
 		}
-		return errors.Join(changes.Commit(pebble.NoSync), changes.Close())
+		return g.commitUnsynced(changes)
 	})
+}
+
+// commitUnsynced must be called through runWrite.
+func (g *groupState) commitUnsynced(changes *pebble.Batch) error {
+	byteCount := changes.Len()
+	err := errors.Join(changes.Commit(pebble.NoSync), changes.Close())
+	g.writtenPosition = g.database.flusher.recordWrite(byteCount)
+	return err
 }
 
 func (g *groupState) updateCache(changes *pebble.Batch) error {
@@ -81,6 +93,9 @@ func (g *groupState) updateCache(changes *pebble.Batch) error {
 		kind, key, value, hasRecord, err := records.Next()
 		if !hasRecord {
 			return err
+		}
+		if !bytes.HasPrefix(key, g.keys.prefix) {
+			continue
 		}
 		switch cached := g.makeCacheKey(key[len(g.keys.prefix):]); kind { //nolint:exhaustive // the others have no known value
 		case pebble.InternalKeyKindSet:

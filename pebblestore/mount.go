@@ -83,6 +83,20 @@ func (m mountFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWrit
 	return m.createChecked(name, func() (pebblevfs.File, error) { return m.FS.ReuseForWrite(oldName, name, category) })
 }
 
+// Link implements pebblevfs.FS. Pebble links the tables that it ingests.
+func (m mountFS) Link(oldName, name string) error {
+	err := m.runChecked(func() error { return m.FS.Link(oldName, name) })
+	if err == nil && isTableFile(name) {
+		m.database.tableFiles.addTable(name, true)
+	}
+	return err
+}
+
+// RemoveAll implements pebblevfs.FS.
+func (m mountFS) RemoveAll(name string) error {
+	return m.runChecked(func() error { return m.FS.RemoveAll(name) })
+}
+
 // Open implements pebblevfs.FS.
 func (m mountFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
 	return m.openChecked(func() (pebblevfs.File, error) {

@@ -115,7 +115,7 @@ func (d *Database) salvageGroups(settings *pebble.Options) error {
 			return err
 		}
 	}
-	if err := d.syncLog(); err != nil {
+	if err := d.Flush(); err != nil {
 		return err
 	}
 	name := makeQuarantinedName()

@@ -3,6 +3,7 @@ package pebblestore_test
 import (
 	"bytes"
 	"errors"
+	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,29 +14,36 @@ import (
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
-func TestHalfRestoredStateIsUnavailableAfterARestart(t *testing.T) {
-	fs := pebblevfs.NewMem()
-	var snapshot []byte
-	runSession(t, fs, func(database *pebblestore.Database) {
-		store := database.NewStore(1)
-		appendValues(t, store, 10, 8<<10)
-		snapshot = takeSnapshot(t, store)
-		if store.Restore(bytes.NewReader(snapshot[:len(snapshot)/2])) == nil {
-			t.Fatal("the Restore of half a snapshot has succeeded")
-		}
-	})
-	runSession(t, fs, func(database *pebblestore.Database) {
-		store := database.NewStore(1)
-		keyCount, viewErr := countKeys(store)
-		_, getErr := store.Get([]byte("000000010"))
-		if !errors.Is(viewErr, pebblestore.ErrUnavailable) || !errors.Is(getErr, pebblestore.ErrUnavailable) {
-			t.Errorf("View gave %d keys and %v, and Get %v, expected ErrUnavailable", keyCount, viewErr, getErr)
-		}
-		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(snapshot)))
-		_, loadErr := store.LoadAppliedIndex()
-		_, getErr = store.Get([]byte("000000010"))
-		require.NoError(t, loadErr, getErr)
-	})
+func TestFailedRestoreLeavesTheOldState(t *testing.T) {
+	for _, keyCount := range []int{10, 100} { // for a batch and for tables
+		fs, snapshot := pebblevfs.NewMem(), encodeSnapshotOfValues(t, keyCount, 8<<10)
+		runSession(t, fs, func(database *pebblestore.Database) {
+			appendValues(t, database.NewStore(1), 3, 10)
+			if database.NewStore(1).Restore(bytes.NewReader(snapshot[:len(snapshot)/2])) == nil {
+				t.Fatal("the Restore of half a snapshot has succeeded")
+			}
+			if byteCount := measurePath(fs, "database/staged"); byteCount != 0 {
+				t.Errorf("the failed Restore has left %d bytes", byteCount)
+			}
+		})
+		expectStoredIndex(t, fs, 3)
+	}
+}
+
+func TestViewKeepsItsStateThroughARestoreAndADeletion(t *testing.T) {
+	const keyCount, valueBytes = 100, 8 << 10
+	database := openDatabase(t, pebblevfs.NewMem())
+	store := database.NewStore(1)
+	appendValues(t, store, keyCount, valueBytes)
+	expected := takeSnapshot(t, store)
+	view, err := store.Snapshot()
+	require.NoError(t, err, store.Restore(bytes.NewReader(encodeSnapshotOfValues(t, keyCount/2, valueBytes))))
+	store.NewGroupConfig().OnDeleted()
+	var actual bytes.Buffer
+	_, err = view.WriteTo(&actual)
+	if require.NoError(t, err, view.(io.Closer).Close()); !bytes.Equal(actual.Bytes(), expected) {
+		t.Errorf("the view has written %d bytes, expected the earlier %d", actual.Len(), len(expected))
+	}
 }
 
 func TestEmptyValueIsNeverNil(t *testing.T) {

@@ -16,13 +16,14 @@ var ErrNotFound = pebble.ErrNotFound
 
 // keySpace holds the database keys of one group. Its id is the key of its applied index. One more byte makes the prefix
 // of its values, the limit of those, which is also the start key of its chain, or the key of its label.
-type keySpace struct{ index, prefix, limit, label, end []byte }
+// stagedID follows the label, and holds the id of the staged snapshot that was committed last.
+type keySpace struct{ index, prefix, limit, label, stagedID, end []byte }
 
 func newKeySpace(group termraft.GroupID) keySpace {
 	makeKey := func(suffix ...byte) []byte {
 		return append(binary.BigEndian.AppendUint64(nil, uint64(group)), suffix...)
 	}
-	return keySpace{index: makeKey(), prefix: makeKey(0), limit: makeKey(1), label: makeKey(2), end: makeKey(3)}
+	return keySpace{index: makeKey(), prefix: makeKey(0), limit: makeKey(1), label: makeKey(2), stagedID: makeKey(2, 0), end: makeKey(3)}
 }
 
 func (k *keySpace) makeRange(start, end []byte) (lower, upper []byte) {

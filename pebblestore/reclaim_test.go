@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -42,27 +42,43 @@ func TestDeletionFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 
 // See journal/bugs/deleted-group-keeps-its-pebble-space.md.
 func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
-	knownissue.ExpectFailure(t, "a minute after the deletion", func(t *testing.T) {
-		runInBubble(t, func(t *testing.T) {
-			const capacityBytes, freeBytes, keyCount, valueBytes = 1 << 30, 64 << 10, 70, 64 << 10
-			volume := &measuredVolume{FS: pebblevfs.NewMem()}
-			volume.capacityBytes.Store(capacityBytes)
-			measureFreeBytes := func() int64 {
-				time.Sleep(time.Minute)
-				usage, err := volume.GetDiskUsage("database")
-				require.NoError(t, err)
-				return int64(usage.AvailBytes)
+	runInBubble(t, func(t *testing.T) {
+		const capacityBytes, freeBytes, keyCount, valueBytes = 1 << 30, 64 << 10, 70, 64 << 10
+		volume := &measuredVolume{FS: pebblevfs.NewMem()}
+		volume.capacityBytes.Store(capacityBytes)
+		measureFreeBytes := func() int64 {
+			time.Sleep(time.Minute)
+			usage, err := volume.GetDiskUsage("database")
+			require.NoError(t, err)
+			return int64(usage.AvailBytes)
+		}
+		runSession(t, volume, func(database *pebblestore.Database) {
+			store := database.NewStore(1)
+			appendValues(t, store, keyCount, valueBytes)
+			volume.capacityBytes.Add(freeBytes - measureFreeBytes())
+			store.NewGroupConfig().OnDeleted()
+			if actual, expected := measureFreeBytes(), int64(freeBytes+keyCount*valueBytes/2); actual < expected {
+				t.Errorf("%d bytes are free a minute after the deletion, expected at least %d", actual, expected)
 			}
-			runSession(t, volume, func(database *pebblestore.Database) {
-				store := database.NewStore(1)
-				appendValues(t, store, keyCount, valueBytes)
-				volume.capacityBytes.Add(freeBytes - measureFreeBytes())
-				store.NewGroupConfig().OnDeleted()
-				if actual, expected := measureFreeBytes(), int64(freeBytes+keyCount*valueBytes/2); actual < expected {
-					t.Errorf("%d bytes are free a minute after the deletion, expected at least %d", actual, expected)
-				}
-			})
 		})
+	})
+}
+
+func TestDeletionFreesItsSpaceIfTheFlushOfOtherGroupsDoesNotFit(t *testing.T) {
+	const keyCount, valueBytes = 64, 64 << 10
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(1) // so that there is no reserve
+	runSession(t, configuredFS{volume, func(options *pebble.Options) { options.MemTableSize = 32 << 20 }}, func(database *pebblestore.Database) {
+		store := database.NewStore(1)
+		appendValues(t, store, keyCount, valueBytes)
+		require.NoError(t, database.Flush())
+		appendValues(t, database.NewStore(2), 3, valueBytes)
+		flushCount := database.GetMetrics().Flush.Count
+		store.NewGroupConfig().OnDeleted()
+		require.WaitUntil(t, time.Minute, "the removal of the tables", func() bool { return measurePath(volume, "database") < 1<<20 })
+		if database.GetMetrics().Flush.Count != flushCount || checkPrefix(t, database, 1) != 0 || checkPrefix(t, database, 2) != 3 {
+			t.Error("expected the deletion of only group 1, without a flush")
+		}
 	})
 }
 

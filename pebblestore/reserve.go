@@ -73,6 +73,13 @@ func (r *reserve) refillFiles() {
 	r.isComplete.Store(true)
 }
 
+func (r *reserve) measureHeldBytes() uint64 {
+	if r.isComplete.Load() {
+		return r.countHeldBytes(nil)
+	}
+	return r.countHeldBytes(r.listMissingPaths())
+}
+
 func (r *reserve) countHeldBytes(missingPaths []string) uint64 {
 	return uint64(r.targetFileCount-len(missingPaths)) * reserveFileBytes
 }

@@ -42,14 +42,23 @@ type measuredVolume struct {
 }
 
 func (v *measuredVolume) GetDiskUsage(directory string) (pebblevfs.DiskUsage, error) {
-	names, err := v.List(directory)
-	freeBytes := v.capacityBytes.Load()
-	for _, name := range names {
-		if info, err := v.Stat(v.PathJoin(directory, name)); err == nil { // Pebble deletes files concurrently
-			freeBytes -= info.Size()
-		}
+	capacityBytes := v.capacityBytes.Load()
+	return pebblevfs.DiskUsage{AvailBytes: uint64(max(capacityBytes-measurePath(v, directory), 0)), TotalBytes: uint64(capacityBytes)}, nil
+}
+
+func measurePath(fs pebblevfs.FS, path string) (byteCount int64) {
+	info, err := fs.Stat(path)
+	if err != nil { // Pebble deletes files concurrently
+		return 0
 	}
-	return pebblevfs.DiskUsage{AvailBytes: uint64(max(freeBytes, 0)), TotalBytes: uint64(v.capacityBytes.Load())}, err
+	if !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := fs.List(path)
+	for _, name := range names {
+		byteCount += measurePath(fs, fs.PathJoin(path, name))
+	}
+	return byteCount
 }
 
 // countTableBytes includes the blob files.
@@ -87,10 +96,8 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	if _, err := countKeys(database.NewStore(1)); !errors.Is(err, pebblestore.ErrUnavailable) {
 		t.Errorf("a read after the failed Restore returned %v, expected ErrUnavailable", err)
 	}
-	for deadline := time.Now().Add(time.Minute); countTableBytes(database) > 2<<20; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("the tables keep %d bytes of the partial state", countTableBytes(database))
-		}
+	if usedBytes := measurePath(volume, "database"); usedBytes > 1<<20 {
+		t.Errorf("the database keeps %d bytes after the failed Restore", usedBytes)
 	}
 
 	volume.capacityBytes.Store(1 << 30)
@@ -100,6 +107,39 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	}
 }
 
+func TestRepeatedRestoreTakesTheSpaceOfTheOldState(t *testing.T) {
+	const keyCount, valueBytes = 256, 64 << 10
+	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
+	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume.capacityBytes.Store(keyCount * valueBytes * 3 / 2)
+	runSession(t, volume, func(database *pebblestore.Database) {
+		store := database.NewStore(1)
+		require.NoError(t, store.Restore(bytes.NewReader(snapshot)), store.StoreLabel("label"))
+		if err := store.StageSnapshot(1, 0, bytes.NewReader(snapshot)); !errors.Is(err, syscall.ENOSPC) || checkPrefix(t, database, 1) != keyCount {
+			t.Fatalf("StageSnapshot returned %v, expected ENOSPC beside an unchanged state", err)
+		}
+		if err := store.Restore(bytes.NewReader(snapshot)); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("Restore returned %v, expected ENOSPC", err)
+		}
+		require.WaitUntil(t, time.Minute, "the removal of the tables", func() bool { return measurePath(volume, "database") < 1<<20 })
+	})
+	runSession(t, volume, func(database *pebblestore.Database) {
+		store := database.NewStore(1)
+		_, viewErr := countKeys(store)
+		_, getErr := store.Get([]byte("000000010"))
+		if !errors.Is(viewErr, pebblestore.ErrUnavailable) || !errors.Is(getErr, pebblestore.ErrUnavailable) {
+			t.Errorf("View returned %v and Get %v after a restart, expected ErrUnavailable", viewErr, getErr)
+		}
+		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(snapshot)))
+		_, loadErr := store.LoadAppliedIndex()
+		_, getErr = store.Get([]byte("000000010"))
+		require.NoError(t, loadErr, getErr)
+		if label, err := store.LoadLabel(); label != "label" {
+			t.Errorf("the label is %q with error %v, expected the earlier one", label, err)
+		}
+	})
+}
+
 func TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups(t *testing.T) {
 	const keyCount, valueBytes = 16, 64 << 10
 	database := openBesideUnflushedLog(t, 1<<30)
@@ -107,9 +147,9 @@ func TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups(t *testing
 	if index := checkPrefix(t, database, 1); index != keyCount {
 		t.Errorf("the applied index is %d, expected %d", index, keyCount)
 	}
-	err := database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 6*keyCount, valueBytes)))
+	err := database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 7*keyCount, valueBytes)))
 	if !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("a Restore whose own flush needs the reserve returned %v, expected ENOSPC", err)
+		t.Errorf("a Restore of more than the free space returned %v, expected ENOSPC", err)
 	}
 }
 
@@ -141,29 +181,15 @@ func TestSmallRestoreSucceedsWithoutAReserve(t *testing.T) {
 	})
 }
 
-func TestFlushDuringARestoreFreesTheSpaceOfTheLog(t *testing.T) {
-	const valueBytes, otherKeyCount, restoredKeyCount, capacityBytes = 64 << 10, 100, 60, 1 << 30
-	const maxUsedBytes = (otherKeyCount + restoredKeyCount) * valueBytes * 11 / 10
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
-	volume.capacityBytes.Store(capacityBytes)
-	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = volume, 4<<20 },
+func TestRestoreWritesItsStateOnce(t *testing.T) {
+	const keyCount, valueBytes = 1000, 4 << 10
+	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
+	var writtenBytes atomic.Int64
+	runSession(t, byteCountingFS{pebblevfs.NewMem(), &writtenBytes}, func(database *pebblestore.Database) {
+		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(snapshot)), database.Flush())
+		checkPrefix(t, database, 1)
 	})
-	require.NoError(t, err)
-	defer func() { require.NoError(t, database.Close()) }()
-	appendValues(t, database.NewStore(2), otherKeyCount, valueBytes)
-	store := database.NewStore(1)
-	require.NoError(t, store.Restore(bytes.NewReader(encodeSnapshotOfValues(t, restoredKeyCount, valueBytes))))
-	_, err = store.SyncState()
-	require.NoError(t, err)
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
-		isFlushed := database.GetMetrics().WAL.Size < restoredKeyCount*valueBytes
-		usage, err := volume.GetDiskUsage("database")
-		require.NoError(t, err)
-		if usedBytes := capacityBytes - usage.AvailBytes; isFlushed && usedBytes <= maxUsedBytes {
-			return
-		} else if time.Now().After(deadline) {
-			t.Fatalf("the database takes %d bytes, expected at most %d; isFlushed is %v", usedBytes, maxUsedBytes, isFlushed)
-		}
+	if actual, limit := writtenBytes.Load(), int64(len(snapshot))*11/10; actual > limit {
+		t.Errorf("the database has written %d bytes, expected at most %d", actual, limit)
 	}
 }

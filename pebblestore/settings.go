@@ -22,12 +22,19 @@ const (
 	minMemtableBytes = 32 << 20
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
-	filterBitsPerKey                                    = 10
+	// maxSublevelCount leaves room for the small flushes of many labels.
+	maxSublevelCount = 48
+	filterBitsPerKey = 10
 )
 
-// valueSeparation keeps large values in blob files, which a compaction does not rewrite.
-var valueSeparation = pebble.ValueSeparationPolicy{
-	Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.25,
+// getValueSeparation keeps large values in blob files, which a compaction does not rewrite. They are rewritten once a
+// fraction of their bytes is garbage, such as the values of a deleted group.
+func (d *Database) getValueSeparation() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.25}
+	if d.flusher.isSpaceScarce.Load() {
+		policy.TargetGarbageRatio = 0.02
+	}
+	return policy
 }
 
 // newSettings returns Pebble's options, which are complete but for the filesystem's wrappers, and the size of the cache of values.
@@ -38,17 +45,19 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
 		MemTableSize:               minMemtableBytes,
 		MaxOpenFiles:               int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
+		L0StopWritesThreshold:      maxSublevelCount,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 	}
 	for level := range settings.TargetFileSizes {
 		settings.TargetFileSizes[level] = targetFileBytes
 	}
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey) // the other levels inherit it
-	settings.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return valueSeparation }
+	settings.Experimental.ValueSeparationPolicy = d.getValueSeparation
 	if d.options.Configure != nil {
 		d.options.Configure(settings)
 	}
 	settings.EnsureDefaults()
+	settings.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that an ingestion is durable when it returns
 	settings.EventListener = d.watchEvents(*settings.EventListener)
 	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes)) / 2
 	if settings.Cache == nil {

@@ -2,30 +2,26 @@ package pebblestore
 
 import (
 	"bufio"
-	"context"
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
 
 // A snapshot is the applied index, the length and the bytes of one record for each key, and the length zero. A record is
 // recordKind, the length of the key, the key and the value. Numbers are unsigned varints.
-const recordKind = 0
+//
+// A reference to a staged snapshot is the index zero and one record, which is referenceKind and the id. It never leaves its host.
+const recordKind, referenceKind = 0, 1
 
-// partialIndex is the applied index during a restore. It fits no log.
-const partialIndex = math.MaxUint64
-
-// chunkBytes is the size of one write to a snapshot, and of one batch of a restore.
-const chunkBytes = 8 << 10
-
-// discardTimeout bounds the wait for a compaction, whose flush Pebble repeats without end on a full volume.
-const discardTimeout = 10 * time.Second
+// chunkBytes is the size of one write to a snapshot.
+const chunkBytes = 64 << 10
 
 type view struct {
 	reader       *Reader
@@ -70,81 +66,71 @@ func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	return writtenBytes, errors.Join(err, scanErr)
 }
 
-// Restore implements [termraft.StateMachine]. It stores the snapshot's index with its last batch. It fails with ENOSPC
-// rather than fill the volume, and the host then repeats it.
-func (s *Store) Restore(input io.Reader) error {
-	reader := bufio.NewReader(input)
-	index, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return err
-	}
-	s.setPartial(true)
-	if err := s.startClearingBatch(); err != nil {
-		return err
-	}
-	budget := restoreBudget{database: s.database, remainingBytes: chunkBytes} // a small state needs no more than a command
-	budget.initialLogBytes = s.database.GetMetrics().WAL.Size
-	for isFirst := true; ; isFirst = false {
-		isLast, err := s.fillBatch(reader)
-		if err != nil {
-			return err
-		}
-		if err := budget.takeBytes(s.batch.changes.Len()); err != nil {
-			if isFirst {
-				return err
-			}
-			return errors.Join(err, s.discardPartialState())
-		}
-		if isLast {
-			err = s.commitBatch(index)
-			s.setPartial(err != nil)
-			return err
-		}
-		if err := s.commitBatch(partialIndex); err != nil {
-			return err
-		}
-		s.batch.resetChanges()
-	}
+// EstimateBytes implements [termraft.SnapshotSizer]. It returns the size in tables, which is what a receiver needs.
+func (v view) EstimateBytes() int64 { return int64(v.reader.group.estimateStoredBytes()) }
+
+func encodeReference(stagedID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{0, 9, referenceKind}, stagedID)
 }
 
-// startClearingBatch starts a batch that deletes all values of the group.
-func (s *Store) startClearingBatch() error {
-	s.batch.resetChanges()
-	return s.batch.DeleteRange(nil, nil)
+// snapshotDecoder reads no byte beyond the end of the snapshot from reader.
+type snapshotDecoder struct {
+	reader *bufio.Reader
+	keys   *keySpace
+
+	appliedIndex, stagedID  uint64
+	isReference, isComplete bool
+	record, key             []byte
 }
 
-// discardPartialState frees the space of an unfinished restore, which other restores may need.
-func (s *Store) discardPartialState() error {
-	if err := errors.Join(s.startClearingBatch(), s.commitBatch(partialIndex)); err != nil {
+func (d *snapshotDecoder) readHeader() (err error) {
+	if d.appliedIndex, err = binary.ReadUvarint(d.reader); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), discardTimeout)
-	defer cancel()
-	return s.database.compactRange(ctx, s.keys.prefix, s.keys.limit)
+	reference := encodeReference(0)[1:]
+	if next, _ := d.reader.Peek(1); d.appliedIndex != 0 || !bytes.HasPrefix(next, reference[:1]) {
+		return nil
+	}
+	if next, _ := d.reader.Peek(len(reference)); len(next) == len(reference) && next[1] == referenceKind {
+		d.isReference, d.stagedID = true, binary.BigEndian.Uint64(next[2:])
+		_, err = d.reader.Discard(len(reference))
+	}
+	return err
 }
 
-func (s *Store) fillBatch(reader *bufio.Reader) (isLast bool, err error) {
-	var record []byte
-	for s.batch.changes.Len() < chunkBytes {
-		length, err := binary.ReadUvarint(reader)
-		if err != nil || length == 0 {
+// readRecords passes the next values, with their database keys, to add. It returns at the end, or after limitBytes.
+func (d *snapshotDecoder) readRecords(limitBytes int64, add func(key, value []byte) error) (isComplete bool, err error) {
+	for !d.isComplete && limitBytes > 0 {
+		length, err := binary.ReadUvarint(d.reader)
+		if d.isComplete = length == 0; err != nil || d.isComplete {
 			return true, err
 		}
 		if length > math.MaxInt32 {
 			return false, fmt.Errorf("a record has %d bytes; the snapshot is not one of pebblestore", length)
 		}
-		record = slices.Grow(record[:0], int(length))[:length]
-		if _, err := io.ReadFull(reader, record); err != nil {
+		d.record = slices.Grow(d.record[:0], int(length))[:length]
+		if _, err := io.ReadFull(d.reader, d.record); err != nil {
 			return false, err
 		}
-		keyLength, lengthBytes := binary.Uvarint(record[1:])
-		if record[0] != recordKind || lengthBytes <= 0 || keyLength > length-1-uint64(lengthBytes) {
+		keyLength, lengthBytes := binary.Uvarint(d.record[1:])
+		if d.record[0] != recordKind || lengthBytes <= 0 || keyLength > length-1-uint64(lengthBytes) {
 			return false, errors.New("a record is malformed; the snapshot is not one of pebblestore")
 		}
-		content := record[1+lengthBytes:]
-		if err := s.batch.Set(content[:keyLength], content[keyLength:]); err != nil {
+		content := d.record[1+lengthBytes:]
+		d.key = append(append(d.key[:0], d.keys.prefix...), content[:keyLength]...)
+		if err := add(d.key, content[keyLength:]); err != nil {
 			return false, err
 		}
+		limitBytes -= int64(length)
 	}
-	return false, nil
+	return d.isComplete, nil
+}
+
+// checkEnd refuses a snapshot to which a wrapper of the store has added its own bytes, which only its Restore can read.
+func (d *snapshotDecoder) checkEnd() error {
+	_, err := d.reader.ReadByte()
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("bytes follow the last record; the snapshot is not one of pebblestore"))
 }

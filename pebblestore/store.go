@@ -11,7 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// ErrUnavailable is the error of a read while the store is being restored, and after its deletion.
+// ErrUnavailable is the error of a read while a restore is unfinished, and after its deletion.
 var ErrUnavailable = errors.New("pebblestore: the replica is being restored, or was deleted")
 
 // Store is the state machine of one run of one group.
@@ -29,6 +29,8 @@ type Store struct {
 var (
 	_ termraft.BatchApplier           = (*Store)(nil)
 	_ termraft.PersistentStateMachine = (*Store)(nil)
+	_ termraft.StagedReferencer       = (*Store)(nil)
+	_ termraft.DiskUser               = (*Store)(nil)
 	_ termraft.HistoryTagger          = (*Store)(nil)
 )
 
@@ -126,20 +128,46 @@ func readAppliedIndex(source pebble.Reader, keys *keySpace) (uint64, error) {
 		return 0, nil
 	case err != nil:
 		return 0, err
-	case len(encoded) != 8:
-		return 0, fmt.Errorf("the applied index has %d bytes, expected 8; the database is not one of pebblestore", len(encoded))
 	default:
-		return binary.BigEndian.Uint64(encoded), nil
+		return decodeAppliedIndex(encoded)
 	}
 }
 
-// SyncState implements [termraft.PersistentStateMachine].
-func (s *Store) SyncState() (uint64, error) {
-	if err := s.database.syncLog(); err != nil {
+func decodeAppliedIndex(encoded []byte) (uint64, error) {
+	if len(encoded) != 8 {
+		return 0, fmt.Errorf("the applied index has %d bytes, expected 8; the database is not one of pebblestore", len(encoded))
+	}
+	return binary.BigEndian.Uint64(encoded), nil
+}
+
+// SyncState implements [termraft.PersistentStateMachine]. It waits only for a label or a restored state. Other batches
+// become durable within about 5 s, or with [Database.Flush].
+func (s *Store) SyncState() (index uint64, err error) {
+	d := s.database
+	if d.settings.DisableWAL {
+		err = d.flusher.waitForFlush(s.requiredPosition)
+	} else {
+		err = d.syncLog()
+	}
+	if err != nil {
 		return 0, err
 	}
-	s.database.reserve.refillFiles()
-	return readAppliedIndex(s.database.pebble, &s.keys)
+	index, err = s.readDurableIndex()
+	d.reserve.refillFiles()
+	return index, errors.Join(err, d.checkFiles())
+}
+
+func (s *Store) readDurableIndex() (index uint64, err error) {
+	iterator, err := s.database.pebble.NewIter(&pebble.IterOptions{
+		LowerBound: s.keys.index, UpperBound: s.keys.prefix, OnlyReadGuaranteedDurable: s.database.settings.DisableWAL,
+	})
+	if err != nil {
+		return 0, err
+	}
+	if iterator.SeekPrefixGE(s.keys.index) {
+		index, err = decodeAppliedIndex(iterator.Value())
+	}
+	return index, errors.Join(err, iterator.Close())
 }
 
 // LoadLabel implements [termraft.DatabaseLabeler].
@@ -153,7 +181,15 @@ func (s *Store) LoadLabel() (string, error) {
 
 // StoreLabel implements [termraft.DatabaseLabeler].
 func (s *Store) StoreLabel(label string) error {
-	return s.database.runWrite(func() error { return s.database.pebble.Set(s.keys.label, []byte(label), pebble.NoSync) })
+	if stored, err := s.LoadLabel(); err != nil || stored == label { // an unchanged label needs no flush
+		return err
+	}
+	err := s.database.runWrite(func() error {
+		changes := s.database.pebble.NewBatch()
+		return errors.Join(changes.Set(s.keys.label, []byte(label), nil), s.commitUnsynced(changes))
+	})
+	s.requiredPosition = s.writtenPosition
+	return err
 }
 
 // SetHistoryTag implements [termraft.HistoryTagger].
@@ -166,14 +202,5 @@ func (s *Store) LoadHistoryTag() (string, error) {
 	return last.getTag(index), errors.Join(indexErr, chainErr)
 }
 
-// deleteKeys lets a later group with this id start empty.
-func (s *Store) deleteKeys() {
-	s.setPartial(true) // a read may have passed its barrier
-	s.chain = chain{}
-	// Options.OnFailure gets the error.
-	_ = s.runChange(func() error {
-		s.invalidateCache()
-		return s.database.pebble.DeleteRange(s.keys.index, s.keys.end, pebble.Sync)
-	})
-	s.database.reclaimer.addDeletedKeys(s.keys)
-}
+// SetDisk implements [termraft.DiskUser]. All tables of the database are then written within the host's budget.
+func (s *Store) SetDisk(disk *termraft.Disk) { s.database.disk.Store(disk) }

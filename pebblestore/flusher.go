@@ -1,0 +1,203 @@
+package pebblestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// flushInterval bounds the age of the batches that are only in memory. The host keeps their entries, and applies them
+	// again after a crash.
+	flushInterval = 5 * time.Second
+	// flushCheckInterval is also the interval of the measurements of the volume.
+	flushCheckInterval = 250 * time.Millisecond
+	// minSublevelsForDelay and sublevelDelay slow down a series of small flushes, each of which adds a sublevel to level 0,
+	// before Pebble stops all writes for that.
+	minSublevelsForDelay, sublevelDelay = 8, 50 * time.Millisecond
+	// maxFailedFlushes lets a flush be repeated for 20 s while a caller waits for it.
+	maxFailedFlushes = 200
+	// scarceSpaceDivisor says below which fraction of the volume its free space is scarce.
+	scarceSpaceDivisor = 10
+)
+
+// flusher makes batches durable by flushing the memtables. A position counts the bytes of all batches since Open.
+type flusher struct {
+	database *Database
+	// semaphore is held during a flush, so that the callers that wait for it share the next one.
+	semaphore chan struct{}
+
+	// flushedPosition follows only the flushes that the flusher has requested.
+	writtenPosition, flushedPosition atomic.Uint64
+	// startedPosition and estimatedPosition are writtenPosition at the start of the last flush and of the last finished one.
+	startedPosition, estimatedPosition atomic.Uint64
+	lastFlushTime                      atomic.Pointer[time.Time]
+
+	// blockedCount counts the callers that wait for a flush, with all stalled writes as one.
+	blockedCount, failedFlushCount atomic.Int32
+	isSpaceScarce                  atomic.Bool
+
+	// ctx ends with the database's failure or with Close.
+	ctx    context.Context //nolint:containedctx // it is the lifetime of the flusher
+	cancel context.CancelFunc
+}
+
+func newFlusher(database *Database) *flusher {
+	f := &flusher{database: database, semaphore: make(chan struct{}, 1)}
+	f.ctx, f.cancel = context.WithCancel(context.Background())
+	f.lastFlushTime.Store(new(time.Now()))
+	return f
+}
+
+// recordWrite must follow the commit of a batch, and returns its position.
+func (f *flusher) recordWrite(byteCount int) uint64 { return f.writtenPosition.Add(uint64(byteCount)) }
+
+// estimateFlushedPosition may include the batches of the moment between the start of a flush and its event.
+func (f *flusher) estimateFlushedPosition() uint64 {
+	return max(f.estimatedPosition.Load(), f.flushedPosition.Load())
+}
+
+func (f *flusher) estimateUnflushedBytes() uint64 {
+	flushed := f.estimateFlushedPosition()
+	return f.writtenPosition.Load() - flushed
+}
+
+// waitForFlush returns once the batches up to position are in tables.
+func (f *flusher) waitForFlush(position uint64) error {
+	if f.flushedPosition.Load() >= position {
+		return nil
+	}
+	f.blockedCount.Add(1)
+	defer f.blockedCount.Add(-1)
+	return f.flushUntil(position)
+}
+
+func (f *flusher) flushUntil(position uint64) error {
+	select {
+	case f.semaphore <- struct{}{}:
+		defer func() { <-f.semaphore }()
+	case <-f.ctx.Done():
+		return f.getStopCause()
+	}
+	if f.flushedPosition.Load() >= position {
+		return nil
+	}
+	d := f.database
+	var flushed <-chan struct{}
+	if err := d.runWrite(func() (err error) {
+		if !d.settings.DisableAutomaticCompactions {
+			time.Sleep(time.Duration(d.pebble.Metrics().Levels[0].Sublevels-minSublevelsForDelay) * sublevelDelay)
+		}
+		position = f.writtenPosition.Load()
+		flushed, err = d.pebble.AsyncFlush()
+		return err
+	}); err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		f.flushedPosition.Store(position)
+		f.failedFlushCount.Store(0)
+		return nil
+	case <-f.ctx.Done():
+		return f.getStopCause()
+	}
+}
+
+func (f *flusher) getStopCause() error {
+	if failure := f.database.failure.Load(); failure != nil {
+		return *failure
+	}
+	return pebble.ErrClosed
+}
+
+func (f *flusher) runTimer() {
+	d := f.database
+	for {
+		select {
+		case <-f.ctx.Done():
+			return
+		case <-time.After(flushCheckInterval):
+		}
+		position, unflushedBytes := f.writtenPosition.Load(), f.estimateUnflushedBytes()
+		if position == f.flushedPosition.Load() {
+			continue
+		}
+		freeBytes := f.measureFreeBytes()
+		// The reserve holds the flush of two small memtables, so larger ones may fill only while the volume has the space.
+		isDueEarly := unflushedBytes > minMemtableBytes && freeBytes < 2*uint64(d.settings.MemTableStopWritesThreshold)*d.settings.MemTableSize
+		isDue := isDueEarly || time.Since(*f.lastFlushTime.Load()) >= flushInterval
+		// Pebble would repeat a flush that does not fit without end, and fill the volume each time.
+		if isDue && d.settings.DisableWAL && freeBytes >= f.countUncoveredBytes() {
+			_ = f.flushUntil(position) // it fails only once ctx has ended
+		}
+	}
+}
+
+// measureFreeBytes also sets isSpaceScarce. It returns a large number for a volume of unknown size.
+func (f *flusher) measureFreeBytes() uint64 {
+	d := f.database.directory
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil || usage.TotalBytes == 0 {
+		return 1 << 62
+	}
+	f.isSpaceScarce.Store(usage.AvailBytes < usage.TotalBytes/scarceSpaceDivisor)
+	return usage.AvailBytes
+}
+
+// countUncoveredBytes returns the free space that a flush needs beside the reserve.
+func (f *flusher) countUncoveredBytes() uint64 {
+	unflushedBytes := f.estimateUnflushedBytes()
+	return unflushedBytes - min(unflushedBytes, f.database.reserve.measureHeldBytes())
+}
+
+func (f *flusher) hasSpaceForFlush() bool { return f.measureFreeBytes() >= f.countUncoveredBytes() }
+
+// stopAfterFlush flushes the last batches, unless Pebble's log has them or they do not fit. The host's log has them too.
+func (f *flusher) stopAfterFlush() (err error) {
+	if f.database.settings.DisableWAL && f.hasSpaceForFlush() {
+		err = f.waitForFlush(f.writtenPosition.Load())
+	}
+	f.cancel()
+	return err
+}
+
+// addHandlers makes listener report to f too.
+func (f *flusher) addHandlers(listener *pebble.EventListener) {
+	original := *listener
+	listener.FlushBegin = func(info pebble.FlushInfo) {
+		original.FlushBegin(info)
+		f.startedPosition.Store(f.writtenPosition.Load())
+	}
+	listener.FlushEnd = func(info pebble.FlushInfo) {
+		original.FlushEnd(info)
+		f.handleFlushEnd(info.Err)
+	}
+	listener.WriteStallBegin = func(info pebble.WriteStallBeginInfo) {
+		original.WriteStallBegin(info)
+		f.blockedCount.Add(1)
+	}
+	listener.WriteStallEnd = func() {
+		original.WriteStallEnd()
+		f.blockedCount.Add(-1)
+	}
+}
+
+// handleFlushEnd also gets an error for a flush without output, after which flushUntil resets failedFlushCount.
+func (f *flusher) handleFlushEnd(err error) {
+	switch d := f.database; {
+	case err == nil:
+		f.estimatedPosition.Store(f.startedPosition.Load())
+		f.lastFlushTime.Store(new(time.Now()))
+		f.failedFlushCount.Store(0)
+	case !d.isOpen.Load() && errors.As(err, new(syscall.Errno)): // Open waits for the flush of a log
+		_ = d.recordFailure(fmt.Errorf("flush during Open: %w", err))
+	case f.blockedCount.Load() > 0 && f.failedFlushCount.Add(1) >= maxFailedFlushes:
+		_ = d.recordFailure(fmt.Errorf("%d consecutive flushes have failed: %w", maxFailedFlushes, err))
+	}
+}
