@@ -104,6 +104,9 @@ type Stats struct {
 	PendingBytes, LogMemoryBytes int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts. Concurrent reads of a group share one.
 	QueriedReads int64
+	// SleepingGroups is the number of idle groups that cost this host no heartbeat and no timer. PendingWithdrawals counts
+	// the notices of changes in such groups that peers have yet to acknowledge.
+	SleepingGroups, PendingWithdrawals int64
 	// BlockedCallers is the number of goroutines that wait for a proposal or a read barrier.
 	BlockedCallers int64
 	// SessionValueBytes is the used part of [Config].MaxSessionValueBytes. SessionValuesEvicted counts the values that
@@ -170,8 +173,8 @@ func (h *Host) Stats() Stats {
 	stats := Stats{
 		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
 		PendingBytes: h.quota.Bytes.Load(), BlockedCallers: h.quota.BlockedCount.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
-		QueriedReads: s.QueriedReads.Load(),
-		DiskBytes:    h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
+		QueriedReads: s.QueriedReads.Load(), SleepingGroups: s.SleepingReplicas.Load(), PendingWithdrawals: s.Withdrawals.Load(),
+		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		UnsealedSyncs: s.UnsealedSyncs.Load(), OverlappingSyncs: s.OverlappingSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
 		SnapshotsStreamed: s.SnapshotsStreamed.Load(),

@@ -102,8 +102,8 @@ func (g *Group) buildStatus(view *task.View) Status {
 				member.Replaces = HostID(learner.Replaces)
 			}
 		}
-		if contactAt := progress.ContactAt.Load(); contactAt != 0 {
-			member.LastContact = g.host.engine.ConvertTime(time.Duration(contactAt))
+		if contactAt := progress.GetContactTime(); contactAt != 0 {
+			member.LastContact = g.host.engine.ConvertTime(contactAt)
 		}
 	}
 	return status

@@ -4,7 +4,8 @@
 
 Each group sends its own heartbeats and read rounds. The planned design lets one exchange between two hosts serve all their
 groups, and lets idle groups sleep. Its draft had been corrected only by reading. `spec/support.pml` checked the reads,
-and [sleep.pml](../spec/sleep.pml) the wake-ups. The reads were [built without support sets](read-queries.md), and their model was removed.
+and the first `spec/sleep.pml` the wake-ups. The reads were [built without support sets](read-queries.md), and sleep
+[with repeated withdrawals](sleeping-groups.md). Both have new models, and those of this entry are in the git history.
 
 A follower's host *supports* a leader's host for a set of (group, term, replica id). A *withdrawal* takes one group out, and has a
 number. A *probe* asks a host for its boot and its last number, which confirms all groups in the set at once.

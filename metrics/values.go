@@ -83,6 +83,8 @@ func listHostValues(s *hostSample) []value {
 		newGauge("queried_reads", s.QueriedReads, "Read requests that wait for the answers of other hosts."),
 		newCounter("unsealed_syncs_total", s.UnsealedSyncs, "Batches of the log that were written only once."),
 		newCounter("overlapping_syncs_total", s.OverlappingSyncs, "Batches of the log that were started before an earlier one had ended."),
+		newGauge("sleeping_groups", s.SleepingGroups, "Idle groups without heartbeats and timers."),
+		newGauge("pending_withdrawals", s.PendingWithdrawals, "Changes of such groups that peers have yet to acknowledge."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),
 		newCounter("snapshots_received_total", s.SnapshotsReceived, "Snapshots received from other hosts."),
 		newCounter("snapshots_streamed_total", s.SnapshotsStreamed, "Received snapshots that came from a view of a database."),

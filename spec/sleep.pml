@@ -1,245 +1,194 @@
 /*
- * One sleeping group on its leader's host and one follower's host. This design is not built yet. In any state, the two
- * hosts can complete their periodic exchanges without further faults, and then these properties must hold:
- *   follower_wakes  the follower sleeps only if its leader still leads in that term;
- *   leader_wakes    the leader sleeps only if the follower still follows it, or its host is suspected;
- *   keeps_sleeping  another group's withdrawal wakes neither, unless a withdrawal is lost.
+ * The announcements of one group between its leader's host and one follower's host, as in internal/raft/exchange.go and
+ * announcement.go. In any state, the two hosts can complete an exchange in each direction without further faults, and
+ * then these properties must hold:
+ *   follower_wakes  the follower relies on the leader's announcement only if that still leads;
+ *   leader_wakes    the leader relies on the follower's support only if that still follows.
  *
- * An awake leader sends heartbeats, and an awake follower has an election timer, so plain Raft takes over from there.
- * Messages are delayed and lost as in support.pml. Both directions have the same protocol: the leader's sleep message is
- * its announcement, and the follower's supporting message is the other.
+ * Without an announcement, a leader sends heartbeats and a follower has an election timer, so plain Raft takes over.
+ * The last announcement and the last exchange of each host can arrive at any later time, any number of times, or never.
+ * Boots are compared only for equality.
  */
 #include "hosts.pml"
 
-#ifndef MAX_WITHDRAWALS
-#define MAX_WITHDRAWALS 2
+#ifndef MAX_STEP
+#define MAX_STEP 2
 #endif
 #ifndef MAX_RESTARTS
-#define MAX_RESTARTS 1
+#define MAX_RESTARTS 0
 #endif
 
 #define LEADER 0
 #define FOLLOWER 1
 
-/* is_active means that the host leads or follows. has_announced means that it owes its peer a withdrawal. */
+/*
+ * is_in_role means that the host leads or follows. withdrawal is the step of its unacknowledged withdrawal, and accepted
+ * that of the peer's announcement, or zero.
+ */
 typedef Host {
-	bit boot; bool is_active = true; bool has_announced; byte last_withdrawal[2]; byte group_withdrawals[2];
-	bool is_asleep; bool suspects_peer; bit peer_boot; byte processed; byte floor
+	bit boot; byte step = 1; bool is_in_role = true; bool has_announced; byte since; byte withdrawal;
+	bit peer_boot; bool is_active; byte received; byte accepted
 }
-typedef Announcement { bool is_sent; bit boot; byte withdrawal }
+typedef Announcement { bit boot; byte step }
+typedef Exchange { bit boot; byte step; byte since; byte withdrawal; bit acknowledged_boot; byte acknowledged }
 
 Host hosts[2];
 Announcement announcements[2];
-byte withdrawal_count;
+Exchange exchanges[2];
 
 bool follower_wakes = true;
 bool leader_wakes = true;
-bool keeps_sleeping = true;
-hidden byte was_asleep;
 
-#define LAST_WITHDRAWAL(host) hosts[host].last_withdrawal[hosts[host].boot]
+#define CAN_ANNOUNCE(host) (hosts[host].is_active && hosts[host].step >= hosts[host].since)
 
-inline withdraw_group(host) {
-	if
-	:: hosts[host].has_announced ->
-		hosts[host].has_announced = false;
-		withdrawal_count++;
-		LAST_WITHDRAWAL(host)++;
-		ADD_HOSTS(hosts[host].group_withdrawals[hosts[host].boot], BIT(LAST_WITHDRAWAL(host)))
-	:: else
-	fi
-}
-
-inline withdraw_other_group(host) {
+inline leave_role(host) {
 	d_step {
-		withdrawal_count < MAX_WITHDRAWALS ->
-		printf("host %d withdraws another group\n", host);
-		withdrawal_count++;
-		LAST_WITHDRAWAL(host)++
-	}
-}
-
-inline end_leadership() {
-	d_step {
-		hosts[LEADER].is_active && withdrawal_count < MAX_WITHDRAWALS ->
-		printf("the leadership ends\n");
-#if defined(NO_WITHDRAWAL_WITHOUT_SUPPORT)
-		hosts[LEADER].has_announced = hosts[LEADER].is_asleep;
-#elif defined(NO_WITHDRAWAL_BY_LEADER)
-		hosts[LEADER].has_announced = false;
+		hosts[host].is_in_role ->
+		printf("host %d leaves its role in step %d\n", host, hosts[host].step);
+		hosts[host].is_in_role = false;
+		hosts[host].accepted = 0;
+#if defined(NO_WITHDRAWAL_BY_LEADER)
+		hosts[LEADER].has_announced = hosts[LEADER].has_announced && host != LEADER;
+#elif defined(NO_WITHDRAWAL_BY_FOLLOWER)
+		hosts[FOLLOWER].has_announced = hosts[FOLLOWER].has_announced && host != FOLLOWER;
 #endif
-		withdraw_group(LEADER);
-		hosts[LEADER].is_active = false;
-		hosts[LEADER].is_asleep = false
+		hosts[host].withdrawal = (hosts[host].has_announced -> hosts[host].step : hosts[host].withdrawal);
+		hosts[host].has_announced = false
 	}
 }
 
-/* The follower keeps its term, since the other voters refuse its pre-votes. */
-inline expire_leader() {
-	d_step {
-		hosts[FOLLOWER].is_active && !hosts[FOLLOWER].is_asleep && withdrawal_count < MAX_WITHDRAWALS ->
-		printf("the follower's election timer expires\n");
-#ifndef NO_WITHDRAWAL_AT_TIMEOUT
-		withdraw_group(FOLLOWER);
+/* The peer is silent, has another boot, or acknowledges too little. */
+inline reset_exchange(host) {
+	hosts[host].accepted = 0;
+	hosts[host].has_announced = false;
+	hosts[host].withdrawal = 0;
+	hosts[host].is_active = false;
+#ifndef NO_GAP_AT_RESET
+	hosts[host].since = hosts[host].step + 1
 #endif
-		hosts[FOLLOWER].is_active = false
-	}
-}
-
-inline restart_host(host) {
-	d_step {
-		hosts[host].boot == 0 && hosts[1 - host].boot < MAX_RESTARTS ->
-		printf("host %d restarts\n", host);
-		hosts[host].boot = 1;
-		hosts[host].is_active = false;
-		hosts[host].has_announced = false;
-		hosts[host].is_asleep = false;
-		hosts[host].suspects_peer = false;
-		hosts[host].processed = 0;
-		hosts[host].floor = 0
-	}
-}
-
-inline send_announcement(host) {
-	d_step {
-		hosts[host].is_active && (host == FOLLOWER || !hosts[host].is_asleep) ->
-		printf("host %d sends its announcement\n", host);
-		hosts[host].has_announced = true;
-		announcements[host].is_sent = true;
-		announcements[host].boot = hosts[host].boot;
-		announcements[host].withdrawal = LAST_WITHDRAWAL(host)
-	}
 }
 
 inline observe_boot(host, sender_boot) {
 	if
 	:: hosts[host].peer_boot != sender_boot ->
 		hosts[host].peer_boot = sender_boot;
-		hosts[host].processed = 0;
-		hosts[host].floor = 0;
-#ifndef NO_WAKE_AT_BOOT
-		hosts[host].is_asleep = false
+		hosts[host].received = 0;
+#ifndef NO_RESET_AT_BOOT
+		reset_exchange(host)
 #endif
 	:: else
 	fi
 }
 
+inline restart_host(host) {
+	d_step {
+		hosts[host].boot + hosts[1 - host].boot < MAX_RESTARTS && hosts[host].boot == 0 ->
+		printf("host %d restarts\n", host);
+		reset_exchange(host);
+		hosts[host].boot = 1;
+		hosts[host].step = 1;
+		hosts[host].since = 0;
+		hosts[host].received = 0;
+		hosts[host].is_in_role = false
+	}
+}
+
+inline send_announcement(host) {
+	d_step {
+		hosts[host].is_in_role && CAN_ANNOUNCE(host) ->
+		printf("host %d announces in step %d\n", host, hosts[host].step);
+		hosts[host].has_announced = true;
+		announcements[host].boot = hosts[host].boot;
+		announcements[host].step = hosts[host].step
+	}
+}
+
+#ifdef NO_AGE_CHECK
+#define IS_RECENT(host) true
+#else
+#define IS_RECENT(host) (announcements[1 - host].step >= hosts[host].received)
+#endif
+
 inline receive_announcement(host) {
 	d_step {
-		announcements[1 - host].is_sent ->
+		announcements[1 - host].step != 0 ->
 		printf("host %d receives the announcement\n", host);
-#ifndef NO_BOOT_IN_ANNOUNCEMENT
 		observe_boot(host, announcements[1 - host].boot);
-#endif
+		hosts[host].is_in_role = hosts[host].is_in_role || host == FOLLOWER;
 		if
-#ifndef NO_FLOOR
-		:: announcements[1 - host].withdrawal < hosts[host].floor
-#endif
-#ifndef NO_SUSPICION_CHECK
-		:: host == FOLLOWER && hosts[host].suspects_peer
-#endif
-		:: else ->
-			hosts[host].is_active = hosts[host].is_active || host == FOLLOWER;
-			hosts[host].is_asleep = hosts[host].is_active && (host == FOLLOWER || hosts[host].has_announced)
+		:: hosts[host].is_in_role && hosts[host].is_active && IS_RECENT(host) -> hosts[host].accepted = announcements[1 - host].step
+		:: else
 		fi
 	}
 }
 
-inline skip_withdrawals(host, number) {
-	if
-	:: number > hosts[host].processed ->
-		printf("host %d has lost the withdrawals up to %d\n", host, number);
-		hosts[host].processed = number;
-		hosts[host].floor = number;
-#ifndef NO_WAKE_AT_GAP
-		hosts[host].is_asleep = false
+inline send_exchange(host) {
+	exchanges[host].boot = hosts[host].boot;
+	exchanges[host].step = hosts[host].step;
+	exchanges[host].since = hosts[host].since;
+	exchanges[host].withdrawal = hosts[host].withdrawal;
+	exchanges[host].acknowledged_boot = hosts[host].peer_boot;
+	exchanges[host].acknowledged = hosts[host].received
+}
+
+#ifdef NO_BOOT_IN_ACKNOWLEDGEMENT
+#define IS_OWN_BOOT(host) true
+#else
+#define IS_OWN_BOOT(host) (exchanges[1 - host].acknowledged_boot == hosts[host].boot)
 #endif
+#ifdef NO_REPETITION_OF_LAST_STEP
+#define IS_ACKNOWLEDGED(host) (hosts[host].withdrawal <= hosts[host].since)
+#else
+#define IS_ACKNOWLEDGED(host) (hosts[host].withdrawal < hosts[host].since)
+#endif
+
+inline receive_exchange(host) {
+	printf("host %d receives the exchange of step %d\n", host, exchanges[1 - host].step);
+	observe_boot(host, exchanges[1 - host].boot);
+	if
+	:: exchanges[1 - host].step >= hosts[host].received ->
+		if
+#ifndef NO_DROP_AT_GAP
+		:: exchanges[1 - host].since > hosts[host].received -> hosts[host].accepted = 0
+#endif
+		:: hosts[host].accepted <= exchanges[1 - host].withdrawal -> hosts[host].accepted = 0
+		:: else
+		fi;
+		hosts[host].received = exchanges[1 - host].step;
+		hosts[host].is_active = true;
+		if
+		:: IS_OWN_BOOT(host) && exchanges[1 - host].acknowledged > hosts[host].since &&
+			exchanges[1 - host].acknowledged < hosts[host].step ->
+			hosts[host].since = exchanges[1 - host].acknowledged;
+			hosts[host].withdrawal = (IS_ACKNOWLEDGED(host) -> 0 : hosts[host].withdrawal)
+		:: else
+		fi
 	:: else
 	fi
 }
 
-#if defined(NO_WAKE_BY_FOLLOWER)
-#define WAKES_GROUP(host, names_group) ((names_group) && host == FOLLOWER)
-#elif defined(NO_GROUP_IN_WITHDRAWAL)
-#define WAKES_GROUP(host, names_group) true
-#else
-#define WAKES_GROUP(host, names_group) (names_group)
-#endif
-
-inline receive_withdrawal(host, sender_boot, number) {
-	d_step {
-		number <= hosts[1 - host].last_withdrawal[sender_boot] &&
-		(number > hosts[host].processed || sender_boot != hosts[host].peer_boot) ->
-		printf("host %d receives withdrawal %d of boot %d\n", host, number, sender_boot);
-		observe_boot(host, sender_boot);
-		skip_withdrawals(host, number - 1);
-		hosts[host].processed = number;
-		was_asleep = hosts[host].is_asleep;
-		if
-		:: WAKES_GROUP(host, CONTAINS(hosts[1 - host].group_withdrawals[sender_boot], number)) ->
-			hosts[host].floor = number;
-			hosts[host].is_asleep = false
-		:: else
-		fi;
-		CHECK(keeps_sleeping,
-			hosts[host].is_asleep == was_asleep || CONTAINS(hosts[1 - host].group_withdrawals[sender_boot], number))
-	}
-}
-
-inline suspect_peer(host) {
-	printf("host %d suspects its peer\n", host);
-#ifndef NO_WAKE_AT_SUSPICION
-	hosts[host].is_asleep = hosts[host].is_asleep && hosts[host].suspects_peer;
-#endif
-	hosts[host].suspects_peer = true
-}
-
-/* Otherwise one host that is down would keep all its groups awake. */
-inline sleep_without_follower() {
-	d_step {
-		hosts[LEADER].is_active && hosts[LEADER].suspects_peer ->
-		printf("the leader sleeps with the support of the other voters\n");
-		hosts[LEADER].is_asleep = true
-	}
-}
-
-inline receive_exchange(host) {
-	printf("host %d receives the exchange\n", host);
-#ifndef NO_WAKE_AT_RETURN
-	hosts[host].is_asleep = hosts[host].is_asleep && !hosts[host].suspects_peer;
-#endif
-	hosts[host].suspects_peer = false;
-	observe_boot(host, hosts[1 - host].boot);
-#ifndef NO_NUMBER_IN_EXCHANGE
-	skip_withdrawals(host, LAST_WITHDRAWAL(1 - host))
-#endif
-}
-
-#define WITHDRAWAL_STEPS(host, sender_boot) \
-	:: receive_withdrawal(host, sender_boot, 1) :: receive_withdrawal(host, sender_boot, 2) \
-	:: receive_withdrawal(host, sender_boot, 3) :: receive_withdrawal(host, sender_boot, 4)
 #define HOST_STEPS(host) \
-	:: send_announcement(host) :: receive_announcement(host) :: withdraw_other_group(host) :: restart_host(host) \
-	:: d_step { suspect_peer(host) } :: d_step { receive_exchange(host) } \
-	WITHDRAWAL_STEPS(host, 0) WITHDRAWAL_STEPS(host, 1)
+	:: d_step { hosts[host].step < MAX_STEP -> hosts[host].step++ } \
+	:: send_announcement(host) :: receive_announcement(host) :: leave_role(host) :: restart_host(host) \
+	:: d_step { printf("host %d sends an exchange\n", host); send_exchange(host) } \
+	:: d_step { exchanges[1 - host].step != 0 -> receive_exchange(host) } \
+	:: d_step { hosts[host].is_active -> printf("host %d resets the exchange\n", host); reset_exchange(host) }
 
 init {
+end:
 	do
-	:: d_step {
-		receive_exchange(LEADER);
-		receive_exchange(FOLLOWER);
-		CHECK(follower_wakes, !hosts[FOLLOWER].is_asleep || hosts[LEADER].is_active);
-		CHECK(leader_wakes, !hosts[LEADER].is_asleep || hosts[FOLLOWER].is_active)
-	}
-	:: d_step {
-		printf("the leader's host is silent from here on\n");
-		suspect_peer(FOLLOWER);
-		CHECK(follower_wakes, !hosts[FOLLOWER].is_asleep)
+	:: atomic {
+		d_step {
+			send_exchange(LEADER);
+			receive_exchange(FOLLOWER);
+			send_exchange(FOLLOWER);
+			receive_exchange(LEADER);
+			CHECK(follower_wakes, hosts[FOLLOWER].accepted == 0 || hosts[LEADER].is_in_role);
+			CHECK(leader_wakes, hosts[LEADER].accepted == 0 || hosts[FOLLOWER].is_in_role)
+		};
+		break
 	}
 	HOST_STEPS(LEADER)
 	HOST_STEPS(FOLLOWER)
-	:: end_leadership()
-	:: expire_leader()
-	:: sleep_without_follower()
 	od
 }

@@ -212,7 +212,7 @@ func (a *Agent) keepsSilentVoter(view *task.View, change wire.MembershipChange) 
 	voters := describeMembership(view.Membership, false).Voters
 	var silent []wire.HostID
 	for i := range view.Progress {
-		host, contactAt := view.Progress[i].Host, time.Duration(view.Progress[i].ContactAt.Load())
+		host, contactAt := view.Progress[i].Host, view.Progress[i].GetContactTime()
 		hasFailed := a.now-contactAt > a.config.ElectionTimeout || view.Progress[i].IsUnableToApply.Load()
 		if host != a.self && slices.Contains(voters, host) && hasFailed {
 			silent = append(silent, host)

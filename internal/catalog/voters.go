@@ -139,7 +139,7 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 	a.observeStorage(view)
 	for i := range view.Progress {
 		host := view.Progress[i].Host
-		contactAt := min(time.Duration(view.Progress[i].ContactAt.Load()), p.storage[host].workedAt)
+		contactAt := min(view.Progress[i].GetContactTime(), p.storage[host].workedAt)
 		silentAfter := max(contactAt, p.startedAt) + silentVoterTimeouts*timeout
 		if slices.ContainsFunc(view.Membership.Learners, func(learner wire.Learner) bool { return learner.Host == host }) {
 			silentAfter = max(contactAt, p.startedAt, p.changedAt) + silentLearnerTimeouts*timeout

@@ -231,6 +231,11 @@ func (d *Detector) settleChecks(index uint64) uint64 {
 	return index
 }
 
+// HasCheckInProgress reports whether a check is requested or undecided, so that the detector needs frequent calls.
+func (d *Detector) HasCheckInProgress() bool {
+	return d.isUnconfirmed || d.isAwaited || d.isRequested || len(d.requesters) > 0 || d.awaitedIndex > d.own.Index
+}
+
 // TakeCheckRequest reports whether the replica, which has applied appliedIndex, should now append a check as the
 // leader, or else ask its leader for one.
 func (d *Detector) TakeCheckRequest(isLeader bool, appliedIndex uint64, now time.Duration) bool {

@@ -211,9 +211,13 @@ func (d *replicaDriver) HandleFailure(message string, err error) {
 }
 
 // SetJobsFaulty implements job.Replica.
-func (d *replicaDriver) SetJobsFaulty(isFaulty bool) { d.Handle.JobsFaulty.Store(isFaulty) }
+func (d *replicaDriver) SetJobsFaulty(isFaulty bool) {
+	d.Handle.JobsFaulty.Store(isFaulty)
+	d.host.Engine.PostEvent(loop.WakeGroup{Group: d.Handle})
+}
 
 // AvoidLeadership implements job.Replica.
 func (d *replicaDriver) AvoidLeadership(duration time.Duration) {
 	d.Handle.JobsFailingUntil.Store(int64(d.host.Engine.GetTime() + duration))
+	d.host.Engine.PostEvent(loop.WakeGroup{Group: d.Handle})
 }

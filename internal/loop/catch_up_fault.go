@@ -32,7 +32,7 @@ func (l *Loop) recordCatchUpFailure(r *replica, cause error) {
 		f.err = fmt.Errorf("this replica could not supply the entries or the snapshot that another needs: %w", cause)
 	}
 	f.lastAt = l.environment.Now
-	r.isIdle = false
+	l.requestHousekeeping(r)
 }
 
 // expireCatchUpFailures lets the replica become idle again.

@@ -52,6 +52,9 @@ func (l *Loop) handleFrameInfo(p *peer.Peer, frame *Frame, info *wire.FrameInfo)
 	if l.peers.RecordTrailer(p, frame.Lane, info) {
 		l.timers.hasWork = true
 	}
+	if link.IsAbsent && !link.Down {
+		l.handlePeerReturn(link)
+	}
 	if info.Heartbeat {
 		l.joinPeerTick()
 	}
@@ -89,6 +92,10 @@ func (l *Loop) handleMessages(p *peer.Peer, messages []byte) error {
 			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
 				l.handleBatchMessage(p.Link)
 			}
+		case l.envelope.Kind == wire.KindExchange:
+			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
+				wire.Dispatch(&l.decoder, wire.DecodeExchange, func(m wire.Exchange) { l.handleExchange(p, m) })
+			}
 		case l.envelope.Kind.IsReadQuery():
 			if l.peers.SharesIncarnation(p) && !l.peers.IsVerifying() {
 				l.handleReadQueryMessage(p.Link)
@@ -112,6 +119,7 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		l.handleUndeliverable(r, from)
 		return
 	}
+	l.wakeReplica(r)
 	switch envelope.Kind {
 	case wire.KindForward:
 		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) {

@@ -42,6 +42,7 @@ func (l *Loop) tickPeers() {
 	for _, link := range l.environment.RecentLinks {
 		if l.isShared(link) && !l.environment.OmitsHeartbeats {
 			l.peers.RequestHeartbeat(l.peers.GetPeer(link))
+			l.tickExchange(l.peers.GetPeer(link))
 		}
 		l.publishGroupPeer(l.peers.GetPeer(link))
 	}

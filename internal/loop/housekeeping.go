@@ -23,6 +23,11 @@ type housekeeping struct {
 	tickCount  uint64
 }
 
+func (h *housekeeping) push(r *replica) {
+	h.waiting.Push(r)
+	h.totalCount++
+}
+
 // queueHousekeeping queues r, unless it is idle and not due.
 func (l *Loop) queueHousekeeping(r *replica) {
 	h := &l.housekeeping
@@ -30,8 +35,7 @@ func (l *Loop) queueHousekeeping(r *replica) {
 	roundIntervals := l.environment.TicksPerRound * l.timers.intervalCount
 	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(roundIntervals)
 	if !r.isIdle || isDue {
-		h.waiting.Push(r)
-		h.totalCount++
+		h.push(r)
 	} else if r.raft.IsLeader() || l.timers.intervalCount > 1 {
 		// On an idle host, the next housekeeping may come more than an election timeout after the published contact.
 		l.publishProgress(r)
@@ -109,6 +113,8 @@ func (l *Loop) maintainReplica(r *replica) {
 	r.isIdle = l.hasNothingInProgress(r)
 	if !r.isIdle && !r.raft.IsDormant() {
 		l.markDirty(r)
+	} else if r.isAsleep && !l.canSleep(r) {
+		l.wakeReplica(r)
 	}
 }
 
@@ -128,6 +134,6 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 // endIdleness makes the next tick run the housekeeping of every replica, which publishes a change of the host's state.
 func (l *Loop) endIdleness() {
 	for _, r := range l.running {
-		r.isIdle = false
+		l.requestHousekeeping(r)
 	}
 }

@@ -175,7 +175,10 @@ type Loop struct {
 	tombstones     map[wire.GroupID]wire.HardState
 	running, dirty []*replica
 	// proposing lists the replicas on the fast path that have new commands of this host.
-	proposing    []*replica
+	proposing []*replica
+	// awake holds the running replicas that do not sleep, and until the next tick some that have stopped.
+	awake        []*replica
+	sleepers     sleepers
 	groupsBySlot []*task.Group // see raft.Replica.GetSlot
 
 	peers        *peer.Table
@@ -216,7 +219,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	}
 	boot := wire.BootID(l.environment.DrawID())
 	l.environment.Boot = boot
-	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never}
+	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never, exchangeAt: raft.Never}
 	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
 	l.priority = leadership.PriorityTracker{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
 	for i := range stored.Groups {
@@ -294,6 +297,7 @@ func (l *Loop) beginStep(now time.Duration) {
 	}
 	e.Now = now
 	l.stepCount++
+	e.Step = l.stepCount
 	if l.stepCount > 1 {
 		o.LogRecords = o.LogRecords[:0] // the first step also returns the log records of recovery
 	}
@@ -337,7 +341,7 @@ func (l *Loop) addLogRecord(record LogRecord) {
 func (l *Loop) markDirty(r *replica) {
 	if !r.isDirty {
 		r.isDirty = true
-		r.isIdle = false
+		l.requestHousekeeping(r)
 		l.dirty = append(l.dirty, r)
 	}
 }

@@ -21,6 +21,7 @@ func (event PeerDown) handle(l *Loop) {
 // handlePeerTermination expires the election timer of every replica that follows p, which is down or has
 // restarted.
 func (l *Loop) handlePeerTermination(p *peer.Peer) {
+	l.resetExchange(p.Link)
 	for _, r := range l.running {
 		r.raft.HandleHostTermination(p.Link)
 		l.markDirty(r)
@@ -36,7 +37,6 @@ type GroupPeer struct {
 
 // publishGroupPeer outputs the GroupPeer of p if it has changed.
 func (l *Loop) publishGroupPeer(p *peer.Peer) {
-	p.Link.ExpireSharedLinks(l.getRoundStart().time)
 	hasHost := func(link *raft.Link, host wire.HostID) bool { return link.Host == host }
 	if slices.EqualFunc(p.Link.SharedLinks, p.PublishedMembers, hasHost) {
 		return

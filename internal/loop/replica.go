@@ -23,6 +23,8 @@ type replica struct {
 	isDirty, isProposing, isWriteQueued, isElectionWatched, isNoticeQueued bool
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
 	isIdle bool
+	// isAsleep says that the replica runs, and gets no Tick. isListedAsAwake says that it is in Loop.awake.
+	isAsleep, isListedAsAwake bool
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
 	// leaves calls alone, which saves most followers their cache misses.
 	hasCalls   bool
@@ -107,6 +109,7 @@ func (event StartGroup) handle(l *Loop) {
 	l.updateWeight(r)
 	group.RunningIndex = len(l.running)
 	l.running = append(l.running, r)
+	l.listAsAwake(r)
 	if r.id != wire.CatalogGroup {
 		l.environment.GroupCount++
 	}
@@ -118,6 +121,7 @@ func (event StartGroup) handle(l *Loop) {
 // stopReplica ends every call on a running replica. Its handle is detached from here on, so completions of the work
 // that it has started are ignored. isRemoved is the Removed of the handle's last view.
 func (l *Loop) stopReplica(r *replica, isRemoved bool) {
+	l.wakeReplica(r)
 	r.raft.Stop()
 	r.calls.Stop()
 	l.receiver.Abandon(r.id)

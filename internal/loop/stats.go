@@ -24,6 +24,8 @@ type Stats struct {
 	Leaders, MemoryBytes, InflightBytes atomic.Int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts.
 	QueriedReads atomic.Int64
+	// SleepingReplicas counts those without a Tick, and Withdrawals those that a peer has yet to acknowledge.
+	SleepingReplicas, Withdrawals atomic.Int64
 	// Handovers counts, on a draining host, the leaderships that another replica could take over.
 	Handovers atomic.Int64
 	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
@@ -56,10 +58,13 @@ func (l *Loop) publishStats() {
 	if hasTicked {
 		l.logElections()
 		s.QueriedReads.Store(int64(e.CountQueriedReads()))
-		inflightBytes := 0
+		inflightBytes, withdrawalCount := 0, 0
 		for _, link := range e.RecentLinks {
 			inflightBytes += link.GetInflightBytes()
+			withdrawalCount += link.CountWithdrawals()
 		}
+		s.SleepingReplicas.Store(int64(l.sleepers.count))
+		s.Withdrawals.Store(int64(withdrawalCount))
 		s.InflightBytes.Store(int64(inflightBytes))
 	}
 }

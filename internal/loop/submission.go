@@ -74,6 +74,6 @@ func (l *Loop) dispatchCommands() {
 
 // markActive notes work of r that needs no flush.
 func (l *Loop) markActive(r *replica) {
-	r.isIdle = false
+	l.requestHousekeeping(r)
 	l.timers.hasWork = true
 }

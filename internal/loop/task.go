@@ -147,7 +147,7 @@ func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 func (l *Loop) handleDamage(r *replica, err error) {
 	if s := &r.snapshots; !s.isDamaged {
 		s.isDamaged = true
-		r.isIdle = false
+		l.requestHousekeeping(r)
 		l.addLogRecord(LogRecord{
 			Level: slog.LevelError, Message: "stored data is damaged; taking a new snapshot", Group: r.id, Err: err,
 		})

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
@@ -29,12 +30,14 @@ type timers struct {
 	notices     []*replica
 	noticeAt    time.Duration
 	linkCheckAt time.Duration
+	// exchangeAt is at or before the earliest raft.Environment.GetExchangeDeadline.
+	exchangeAt time.Duration
 }
 
 // GetDeadline returns the time at which Step must run, even without input.
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
-	deadline := min(t.tickAt, l.getHousekeepingDeadline())
+	deadline := min(t.tickAt, t.exchangeAt, l.getHousekeepingDeadline())
 	if len(l.environment.FlushDue) > 0 {
 		return l.environment.Now
 	}
@@ -50,6 +53,9 @@ func (l *Loop) GetDeadline() time.Duration {
 func (l *Loop) runTimers() {
 	t := &l.timers
 	now := l.environment.Now
+	if now >= t.exchangeAt {
+		l.expireExchanges()
+	}
 	if now >= t.tickAt {
 		l.tick()
 	}
@@ -97,6 +103,9 @@ func (l *Loop) runElectionTimers() {
 		r := t.elections.GetItems()[0]
 		t.elections.Drop(1)
 		r.isElectionWatched = false
+		if r.isAsleep {
+			continue
+		}
 		if r.raft.GetDeadline() > now {
 			l.watchElection(r)
 			continue
@@ -145,6 +154,8 @@ const (
 	maxTicksPerRound     = 3
 )
 
+func (l *Loop) getGroupsPerTick() int { return cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick) }
+
 type tickRecord struct {
 	time time.Duration
 	step uint64
@@ -164,7 +175,8 @@ func (l *Loop) tick() {
 	e := &l.environment
 	copy(t.ticks[1:], t.ticks[:])
 	t.ticks[0] = tickRecord{time: e.Now, step: l.stepCount}
-	e.TicksPerRound = min(1+len(l.running)/cmp.Or(l.config.GroupsPerTick, defaultGroupsPerTick), maxTicksPerRound)
+	e.TicksPerRound = min(1+len(l.running)/l.getGroupsPerTick(), maxTicksPerRound)
+	e.TickedAt.Store(int64(e.Now))
 	l.tickDisk()
 	l.tickLeadership()
 	l.peers.Tick()
@@ -176,21 +188,33 @@ func (l *Loop) tick() {
 	e.TickBatches()
 	e.ExpireReadQueries()
 	l.restartHousekeeping()
-	for i, r := range l.running {
-		isDue := (uint64(i)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
-		if isDue {
-			if r.raft.Tick() {
-				l.markDirty(r)
-			} else {
-				l.watchElection(r)
-			}
-		}
-		// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
-		if isDue || r.hasCalls && e.Now-r.callsSince >= minExpiringCallAge.ToDuration(e.ElectionTimeout) && !r.applier.isWaiting {
-			l.queueHousekeeping(r)
-		}
-	}
+	e.TickSharedLinks()
+	l.sweepSleepers()
+	l.awake = slices.DeleteFunc(l.awake, func(r *replica) bool {
+		r.isListedAsAwake = r.group != nil && l.tickReplica(r)
+		return !r.isListedAsAwake
+	})
 	l.tickPeers()
 	l.shrinkApplyItems()
 	l.rebalance()
+}
+
+// tickReplica is the part of a tick for r. It reports whether r stays awake.
+func (l *Loop) tickReplica(r *replica) bool {
+	e := &l.environment
+	isDue := (uint64(r.group.RunningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
+	switch {
+	case !isDue:
+	case r.raft.Tick():
+		l.markDirty(r)
+	case l.sleepIfIdle(r):
+		return false
+	default:
+		l.watchElection(r)
+	}
+	// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
+	if isDue || r.hasCalls && e.Now-r.callsSince >= minExpiringCallAge.ToDuration(e.ElectionTimeout) && !r.applier.isWaiting {
+		l.queueHousekeeping(r)
+	}
+	return true
 }

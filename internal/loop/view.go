@@ -74,6 +74,9 @@ func (l *Loop) publishProgress(r *replica) {
 		if int64(contactAt) != progress.ContactAt.Load() {
 			progress.ContactAt.Store(int64(contactAt))
 		}
+		if clock := r.raft.GetContactClock(progress.Host); clock != progress.ContactClock.Load() {
+			progress.ContactClock.Store(clock)
+		}
 		if isUnable := r.raft.IsFollowerUnableToApply(progress.Host); isUnable != progress.IsUnableToApply.Load() {
 			progress.IsUnableToApply.Store(isUnable)
 		}

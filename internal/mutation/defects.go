@@ -83,7 +83,7 @@ var protocolDefects = []defect{
 	{"late vote request deposes the winner", "raft/voter.go", "!m.PreVote && envelope.Term <= r.state.Term", "false"},
 	{"no pre-vote", "raft/candidate.go", "r.campaign.request.PreVote && r.hasWon()", "r.campaign.request.PreVote"},
 	{"refused connection is ignored", "loop/peer.go", "r.raft.HandleHostTermination(p.Link)", "_ = p"},
-	{"idle follower counts as late", "raft/transfer.go", "f.contactAt < sentAt && ", "sentAt >= 0 && "},
+	{"idle follower counts as late", "raft/transfer.go", "f.getContactTime() < sentAt && ", "sentAt >= 0 && "},
 	{"transfer trusts an old contact", "raft/transfer.go", "!r.hasRecentContact(target) && !r.isLate(target)", "false"},
 	{"stuck rebuild blocks balancing", "raft/transfer.go", ":= l.rebuildStartedAt", ":= e.Now"},
 	{"stalled disk keeps leadership", "loop/disk.go", "l.setDiskError(errDiskStalled)", ""},

@@ -16,4 +16,14 @@ var livenessDefects = []defect{
 	{"read index counts as committed", "raft/read_query.go", "r.followReadCommit(result.Commit)", "r.followReadCommit(result.Index)"},
 	{"read waits for an index that the next leader lacks", "proposal/read.go", "waiter.index = commit", ""},
 	{"repeated read avoids the leader's round", "proposal/read.go", "case isRepeated:", "case isRepeated && false:"},
+	// Sleep.
+	{"leader withdraws nothing", "raft/announcement.go", "\tif f.hasAnnouncement {", "if false {"},
+	{"follower withdraws nothing", "raft/announcement.go", "r.environment.withdrawAnnouncement(a.link, r.group, a.term)", ""},
+	{"follower's fault keeps its support", "raft/announcement.go", " || !r.canSupport()):", "):"},
+	{"withdrawal is sent once", "raft/exchange.go", "\tif !isReply {", "if x.withdrawals = nil; !isReply {"},
+	{"outdated announcement is accepted", "raft/exchange.go", " && e.FrameSequence >= x.receivedStep", ""},
+	{"gap in the withdrawals is ignored", "raft/exchange.go", "m.Since > x.receivedStep && x.hasAnnouncements", "false"},
+	{"silent host keeps its announcements", "loop/exchange.go", "e.GetExchangeDeadline(link) <= e.Now", "false"},
+	{"return of a host wakes no leader", "loop/exchange.go", "return r.HasFollowerOn(link)", "return false"},
+	{"idle group keeps its heartbeats", "raft/leader.go", "r.announceLeadership(f)", "false"},
 }

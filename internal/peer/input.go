@@ -15,6 +15,7 @@ func (p *Peer) RecordBoot(boot wire.BootID) (isNew bool) {
 	p.boot = boot
 	p.sequence = 0
 	p.Link.HeartbeatSequence = 0
+	p.Link.ForgetPeerSteps()
 	p.Link.Down = false
 	p.Health.ResetMeasurements()
 	return true

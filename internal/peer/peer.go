@@ -70,6 +70,9 @@ func (t *Table) ListRecentPeers(yield func(*Peer) bool) {
 // GetAppVersion returns the peer's latest application version, or zero if it has never been heard from.
 func (p *Peer) GetAppVersion() uint64 { return p.state.AppVersion }
 
+// GetBoot returns the boot of the peer's latest frame, or zero.
+func (p *Peer) GetBoot() wire.BootID { return p.boot }
+
 // GetIncarnation returns the incarnation of the peer's latest frame.
 func (p *Peer) GetIncarnation() uint64 { return p.incarnation }
 

@@ -104,7 +104,7 @@ func (r *Replica) hasQuorumWithSpace() bool {
 		}
 		f := r.leadership.findVoter(voter)
 		return f != nil && !f.link.isDiskFull && !f.link.Down &&
-			e.Now-max(f.contactAt, r.leadership.startedAt) < e.ElectionTimeout
+			e.Now-max(f.getContactTime(), r.leadership.startedAt) < e.ElectionTimeout
 	})
 }
 

@@ -8,6 +8,7 @@ package raft
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 	"weak"
 
@@ -48,6 +49,10 @@ type Environment struct {
 	DisableEarlyCommit bool
 	// Now is the monotonic time of the current loop step.
 	Now time.Duration
+	// Step is the FrameInfo.Sequence of the frames of that step.
+	Step uint64
+	// TickedAt is the time of the host's last tick. Any goroutine may read it.
+	TickedAt atomic.Int64
 	// ResumeAt suspends timeouts after a process pause, until the sockets have been read.
 	ResumeAt time.Duration
 	// FrameSequence is the FrameInfo.Sequence of the frame being processed.
@@ -163,6 +168,9 @@ type Link struct {
 
 	// Down is set while the peer refuses connections, and Suspected while its data lane does not answer.
 	Down, Suspected bool
+	// IsAbsent says that the peer is down, or has sent no frame for an election timeout. Leaders sleep without it,
+	// and then set IsReturnAwaited.
+	IsAbsent, IsReturnAwaited bool
 	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
 	IsAwaited bool
 	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun
@@ -171,11 +179,11 @@ type Link struct {
 	Load     int
 	// HeartbeatSequence is the FrameInfo.Sequence from which on the peer has listed every group that it leads.
 	HeartbeatSequence uint64
-	// SharedAt is the time of the last Tick of a replica that has the peer in its membership.
-	// SharedLinks holds the links of all such memberships, this one included, and sharedTimes the last Tick of each.
-	SharedAt    time.Duration
-	SharedLinks []*Link
-	sharedTimes []time.Duration
+	// SharedAt is the time of the last tick at which a running replica had the peer in its membership.
+	// SharedLinks holds the links of all such memberships, this one included, and sharedCounts the number of each.
+	SharedAt     time.Duration
+	SharedLinks  []*Link
+	sharedCounts []int
 	// BrokenAt is when one end of the link last suspected the other, or zero.
 	BrokenAt time.Duration
 
@@ -196,6 +204,7 @@ type Link struct {
 	// awaitedBatchEnd is the number of the first batch whose commit no read on the peer is known to wait for.
 	awaitedBatchEnd uint64
 	sealsUntil      time.Duration // the end of the last wire.SealRequest to the peer
+	exchange        exchange
 }
 
 // Enqueue adds link to Outgoing.

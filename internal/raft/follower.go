@@ -13,6 +13,8 @@ type following struct {
 	leaderHost    wire.HostID // of leaderID; unlike leader, it outlasts a suspicion
 	contactAt     time.Duration
 	frameSequence uint64 // of the latest frame in which the leader asserted this leadership
+	// awaitsHeartbeat says that the leader may still rely on a support that this replica has dropped, and omit the group.
+	awaitsHeartbeat bool
 	// removalSequence is that of the latest frame in which the replica with leaderID has told this one of its removal, or zero.
 	removalSequence uint64
 	epoch           uint64 // of the latest Append, which a record does not repeat
@@ -230,6 +232,11 @@ func (r *Replica) handleHeartbeat(m wire.Heartbeat) {
 	lane := wire.LaneControl
 	if m.ForRead {
 		lane = wire.LaneData
+	} else {
+		r.following.awaitsHeartbeat = false
+	}
+	if m.IsAnnouncement {
+		r.acceptLeaderAnnouncement()
 	}
 	r.sendHeartbeatResponse(lane, m.Round)
 }
@@ -241,6 +248,7 @@ func (r *Replica) sendHeartbeatResponse(lane wire.Lane, round uint64) {
 		Behind:   !r.following.synchronized,
 		CanApply: r.canApply(), Applied: r.applied, Stable: r.isStable(),
 		CanStoreWhileIneligible: r.environment.Priority == wire.PriorityIneligible && !r.environment.DiskFaulty,
+		IsAnnouncement:          lane == wire.LaneControl && r.announceSupport(),
 	})
 }
 
@@ -273,6 +281,7 @@ func (r *Replica) handleSnapshotOffer(m wire.SnapshotOffer) bool {
 
 func (r *Replica) tickFollower() {
 	r.adoptBypassed()
+	r.refreshLeaderContact()
 	f := &r.following
 	if f.verified < f.leaderCommitAtTick {
 		f.synchronized = false
@@ -287,7 +296,7 @@ func (r *Replica) tickFollower() {
 	} else if isOverdue {
 		f.isKeepingUp = false
 	}
-	if f.leader != nil && f.leader.HeartbeatSequence > f.frameSequence {
+	if f.leader != nil && f.leader.HeartbeatSequence > f.frameSequence && !r.hasAnnouncedLeader() && !f.awaitsHeartbeat {
 		// The leader's host has since listed the groups that it leads, and this one was absent.
 		r.expireLeader()
 	}

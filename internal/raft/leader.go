@@ -77,6 +77,7 @@ func (r *Replica) endLeadership() {
 	r.sealStream()
 	for _, f := range r.leadership.followers {
 		r.clearInflight(f)
+		r.withdrawLeadership(f)
 	}
 	r.environment.readCount -= len(r.leadership.reads.pending)
 	r.leadership = nil
@@ -125,6 +126,7 @@ func (r *Replica) refreshFollowers() {
 			return false
 		}
 		r.clearInflight(f)
+		r.withdrawLeadership(f)
 		r.sendCommitNotice(f)
 		SendTo(r, f.link, f.replica, wire.LaneData, wire.MemberQueryResponse{
 			HoldsGroup: true, RemovedAt: r.membership.Position,
@@ -178,6 +180,7 @@ func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Ident
 		*f = follower{
 			link: f.link, replica: actual, mode: modeMatchSearch, next: f.next, epoch: f.epoch,
 			contactAt: now, progressAt: now, firstBatch: r.environment.sender.nextNumber, forwarding: f.forwarding,
+			hasAnnouncement: f.hasAnnouncement,
 		}
 		r.refreshStreaming()
 		if m.Expected != 0 {
@@ -221,15 +224,25 @@ func (r *Replica) needsHeartbeats() bool {
 	isUnsettled := func(f *follower) bool {
 		return !f.canApply || !r.isCaughtUp(f) || f.behind || f.level != policy.LevelEligible || f.link.Suspected
 	}
-	return !r.isSteady() || l.heartbeatAt == 0 || l.headroom.follower != nil || r.HasUnpromotedMember() ||
-		slices.ContainsFunc(l.followers, isUnsettled)
+	return r.needsAllHeartbeats() || slices.ContainsFunc(l.followers, isUnsettled)
+}
+
+// needsAllHeartbeats reports whether the group waits for the responses even of the followers that are up to date.
+func (r *Replica) needsAllHeartbeats() bool {
+	l := r.leadership
+	return !r.isSteady() || l.heartbeatAt == 0 || l.headroom.follower != nil || r.HasUnpromotedMember()
 }
 
 func (r *Replica) sendHeartbeats() {
 	l := r.leadership
+	needsAll := r.needsAllHeartbeats()
 	for _, f := range l.followers {
+		if !needsAll && r.isUpToDate(f) {
+			continue
+		}
 		SendTo(r, f.link, f.replica, wire.LaneControl, wire.Heartbeat{
 			Commit: r.commit, Round: l.reads.round, Starts: r.listTermStarts(f, r.state.Term),
+			IsAnnouncement: r.announceLeadership(f),
 		})
 	}
 	l.previousHeartbeatAt = l.heartbeatAt
@@ -240,7 +253,7 @@ func (r *Replica) hasRecentQuorum() bool {
 	e := r.environment
 	return hasQuorum(r.membership, func(voter wire.Member) bool {
 		f := r.leadership.findVoter(voter)
-		return voter == r.getSelf() || f != nil && e.Now-f.contactAt < e.ElectionTimeout
+		return voter == r.getSelf() || f != nil && e.Now-f.getContactTime() < e.ElectionTimeout
 	})
 }
 
@@ -265,5 +278,6 @@ func (r *Replica) handleHeartbeatResponse(f *follower, m wire.HeartbeatResponse)
 	f.canStoreWhileIneligible = m.CanStoreWhileIneligible
 	r.leadership.recordStability(f, m.Stable)
 	r.recordApplied(f, m.Applied)
+	r.recordSupport(f, m.IsAnnouncement)
 	f.round = max(f.round, min(m.Round, r.leadership.reads.round))
 }

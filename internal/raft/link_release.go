@@ -52,6 +52,7 @@ func (e *Environment) RetainLink(link *Link) {
 	}
 	delete(e.releasedLinks, link.Host)
 	link.isReleased, link.Index, link.usedAt = false, len(e.Links), e.Now
+	link.exchange.since = e.Step // the withdrawals of an earlier link are lost
 	e.linksByHost[link.Host] = link
 	e.Links = append(e.Links, link)
 }

@@ -19,7 +19,8 @@ func (e *Environment) recordUse(link *Link) {
 func (e *Environment) ExpireRecentLinks() {
 	cutoff := e.Now - recentLinkTimeout.ToDuration(e.ElectionTimeout)
 	e.RecentLinks = slices.DeleteFunc(e.RecentLinks, func(link *Link) bool {
-		link.isRecent = link.usedAt >= cutoff || len(link.SharedLinks) > 0 || link.Suspected || link.Queued
+		link.isRecent = link.usedAt >= cutoff || len(link.SharedLinks) > 0 || link.Suspected || link.Queued ||
+			link.exchange.isActive
 		return !link.isRecent
 	})
 }

@@ -28,7 +28,7 @@ func (r *Replica) retainRemovedFollower(f *follower) bool {
 func (r *Replica) mayAwaitEarlierTerms(f *follower) bool {
 	e, l := r.environment, r.leadership
 	return f.match < l.firstIndex && f.mode != modeSnapshot && !f.link.Down &&
-		e.Now-max(f.contactAt, l.startedAt) < responseTimeout.ToDuration(e.ElectionTimeout)
+		e.Now-max(f.getContactTime(), l.startedAt) < responseTimeout.ToDuration(e.ElectionTimeout)
 }
 
 func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }

@@ -48,8 +48,11 @@ type Replica struct {
 	applyTarget, applyTargetLineage uint64
 	stability                       *stability // nil on the host of a voter
 
-	checked checkedState
-	haltErr error
+	checked      checkedState
+	announcement leaderAnnouncement
+	// isRunning says that links count as shared.
+	isRunning bool
+	haltErr   error
 	// logReads lists the entries that the loop should read from disk and pass to HandleLogRead.
 	logReads []LogRead
 	// offer is a snapshot that the loop should fetch from offerSource.
@@ -108,6 +111,7 @@ func NewReplica(environment *Environment, stored *wire.StoredGroup) *Replica {
 // Start arms the election timer.
 func (r *Replica) Start() {
 	r.assignSlot()
+	r.setRunning(true)
 	r.startedAt = r.environment.Now
 	r.bypassed = 0
 	r.discovery = discovery{}
@@ -117,6 +121,18 @@ func (r *Replica) Start() {
 	r.expireLeader()
 }
 
+func (r *Replica) setRunning(isRunning bool) {
+	r.countLinks(-1)
+	r.isRunning = isRunning
+	r.countLinks(1)
+}
+
+func (r *Replica) countLinks(delta int) {
+	if r.isRunning {
+		r.environment.countSharedLinks(r.links, delta)
+	}
+}
+
 // MarkStateDirty makes the next write store the hard state.
 func (r *Replica) MarkStateDirty() { r.stateDirty = true }
 
@@ -124,6 +140,8 @@ func (r *Replica) MarkStateDirty() { r.stateDirty = true }
 func (r *Replica) Stop() {
 	r.Resign()
 	r.becomeFollower()
+	r.dropLeaderAnnouncement()
+	r.setRunning(false)
 	r.following = following{}
 	r.grant = grant{}
 	r.timer.deadline = Never
@@ -163,11 +181,9 @@ func (r *Replica) ReplaceID(adoptable bool) {
 	r.stateDirty = true
 }
 
-// Tick runs once per round of heartbeats. It reports whether a Flush is due.
+// Tick runs once per round of heartbeats, unless CanSleep. It reports whether a Flush is due.
 func (r *Replica) Tick() bool {
-	for _, link := range r.links {
-		r.environment.recordSharedLinks(link, r.links)
-	}
+	r.reviewAnnouncement()
 	if r.leadership != nil {
 		r.tickLeader()
 	} else {
@@ -242,6 +258,7 @@ func (r *Replica) refreshMembership() {
 	r.setSoleVoter(isSole(r.membership.Voters) || isSole(r.membership.Outgoing))
 	r.refreshStability()
 	r.pruneReportedIDs()
+	r.countLinks(-1)
 	r.links = r.links[:0]
 	r.lineage = r.membership.Lineage
 	r.destroyedAt = 0
@@ -253,6 +270,7 @@ func (r *Replica) refreshMembership() {
 			r.links = append(r.links, r.environment.GetLink(host))
 		}
 	}
+	r.countLinks(1)
 	if r.leadership != nil {
 		r.refreshFollowers()
 	}

@@ -57,6 +57,11 @@ type follower struct {
 	// needsFile says that the follower has declined the offer of a stream.
 	needsFile bool
 
+	// hasAnnouncement says that the leader owes the host a withdrawal. supportStep is that of the follower's
+	// announcement, or zero.
+	hasAnnouncement bool
+	supportStep     uint64
+
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.
 	applied, sampledApplied uint64
@@ -78,7 +83,7 @@ type LogRead struct {
 
 func (r *Replica) isResponsive(f *follower) bool {
 	e := r.environment
-	return f.contactAt != 0 && !f.link.Down && e.Now-f.contactAt < responseTimeout.ToDuration(e.ElectionTimeout)
+	return f.contactAt != 0 && !f.link.Down && e.Now-f.getContactTime() < responseTimeout.ToDuration(e.ElectionTimeout)
 }
 
 // isCaughtUp reports whether f has the entries that were committed at the previous Tick.
@@ -340,7 +345,7 @@ func (r *Replica) tickReplication(f *follower) {
 	switch {
 	case f.mode != modeReplicate:
 		f.paused = false
-	case f.link.Down || e.Now-max(f.contactAt, r.leadership.startedAt) >= e.ElectionTimeout:
+	case f.link.Down || e.Now-max(f.getContactTime(), r.leadership.startedAt) >= e.ElectionTimeout:
 		r.startMatchSearch(f, r.log.last)
 	case (isWaiting || f.behind) && f.next > r.log.base.Index:
 		// The lane is FIFO, so the follower rejects this append if an earlier one was lost.

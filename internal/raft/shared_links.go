@@ -1,29 +1,32 @@
 package raft
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
-// recordSharedLinks notes that a running replica has members in its membership, of which link is one.
-func (e *Environment) recordSharedLinks(link *Link, members []*Link) {
-	link.SharedAt = e.Now
-	e.recordUse(link)
-	for _, member := range members {
-		if index := slices.Index(link.SharedLinks, member); index >= 0 {
-			link.sharedTimes[index] = e.Now
-		} else {
-			link.SharedLinks, link.sharedTimes = append(link.SharedLinks, member), append(link.sharedTimes, e.Now)
+// countSharedLinks adds delta to the number of running replicas whose membership has the hosts of members.
+func (e *Environment) countSharedLinks(members []*Link, delta int) {
+	for _, link := range members {
+		e.recordUse(link)
+		for _, member := range members {
+			if index := slices.Index(link.SharedLinks, member); index >= 0 {
+				link.sharedCounts[index] += delta
+			} else {
+				link.SharedLinks, link.sharedCounts = append(link.SharedLinks, member), append(link.sharedCounts, delta)
+			}
 		}
 	}
 }
 
-// ExpireSharedLinks removes the SharedLinks that no Tick has recorded since cutoff.
-func (l *Link) ExpireSharedLinks(cutoff time.Duration) {
-	for index, sharedAt := range slices.Backward(l.sharedTimes) {
-		if sharedAt < cutoff {
-			l.SharedLinks = slices.Delete(l.SharedLinks, index, index+1)
-			l.sharedTimes = slices.Delete(l.sharedTimes, index, index+1)
+// TickSharedLinks removes the SharedLinks that no running replica has any longer, and advances SharedAt of the others.
+func (e *Environment) TickSharedLinks() {
+	for _, link := range e.RecentLinks {
+		for index, count := range slices.Backward(link.sharedCounts) {
+			if count == 0 {
+				link.SharedLinks = slices.Delete(link.SharedLinks, index, index+1)
+				link.sharedCounts = slices.Delete(link.sharedCounts, index, index+1)
+			}
+		}
+		if len(link.SharedLinks) > 0 {
+			link.SharedAt, link.usedAt = e.Now, e.Now
 		}
 	}
 }

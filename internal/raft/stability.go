@@ -99,7 +99,7 @@ func (r *Replica) tickLearners() {
 	}
 	for _, learner := range r.membership.Learners {
 		f := l.findFollower(learner.Host)
-		if f != nil && e.Now-max(f.contactAt, f.progressAt) >= responseTimeout.ToDuration(e.ElectionTimeout) {
+		if f != nil && e.Now-max(f.getContactTime(), f.progressAt) >= responseTimeout.ToDuration(e.ElectionTimeout) {
 			l.ensureLearnerRecord(learner.Host).unstableUntil = e.Now + minStableDuration.ToDuration(e.ElectionTimeout)
 		}
 	}
@@ -161,5 +161,5 @@ func (r *Replica) hasFailed(voter wire.Member) bool {
 	e := r.environment
 	f := r.leadership.findVoter(voter)
 	return voter != r.getSelf() &&
-		(f == nil || f.link.Down || e.Now-max(f.contactAt, r.leadership.startedAt) >= e.ElectionTimeout)
+		(f == nil || f.link.Down || e.Now-max(f.getContactTime(), r.leadership.startedAt) >= e.ElectionTimeout)
 }

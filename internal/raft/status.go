@@ -108,7 +108,7 @@ func (r *Replica) GetProgress(host wire.HostID) (match uint64, contactAt time.Du
 		return r.log.durable, r.environment.Now
 	case r.leadership != nil:
 		if f := r.leadership.findFollower(host); f != nil {
-			return r.getMatchWithPath(f), f.contactAt
+			return r.getMatchWithPath(f), f.getContactTime()
 		}
 	case host == r.GetLeader():
 		return r.following.leaderCommit, r.following.contactAt

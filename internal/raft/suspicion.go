@@ -15,6 +15,7 @@ func (r *Replica) ShouldForward() bool { return r.CanForward() && !r.isLeaderSus
 
 // HandleSuspicion reacts to a change of link.Suspected. It reports whether a Flush is due.
 func (r *Replica) HandleSuspicion(link *Link) bool {
+	r.refreshLeaderContact()
 	switch {
 	case r.leadership != nil:
 		r.leaveFastPath()

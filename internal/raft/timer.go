@@ -38,7 +38,9 @@ func (r *Replica) GetDeadline() time.Duration { return max(r.timer.deadline, r.e
 // HandleDeadline runs the election timer, whose deadline has passed.
 func (r *Replica) HandleDeadline() {
 	e := r.environment
+	r.refreshLeaderContact()
 	switch {
+	case r.timer.deadline > e.Now:
 	case r.isLeaderSuspected() && e.Now < r.following.contactAt+e.ElectionTimeout:
 		r.startEarlyPreVote()
 	case r.following.leader != nil || r.timer.awaited != nil:
@@ -86,6 +88,7 @@ func (r *Replica) HandleHostTermination(link *Link) {
 
 // expireLeader clears stickiness and schedules a campaign.
 func (r *Replica) expireLeader() {
+	r.refreshLeaderContact()
 	e := r.environment
 	r.timer.leaderlessSince = cmp.Or(r.timer.leaderlessSince, e.Now)
 	r.timer.deadline = e.Now + r.computeStagger()

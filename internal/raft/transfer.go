@@ -120,7 +120,7 @@ func (r *Replica) isReturnAwaited(f *follower) bool {
 	l := r.leadership
 	awaitedSince := l.rebuildStartedAt
 	if !r.isResponsive(f) {
-		awaitedSince = max(f.contactAt, l.startedAt)
+		awaitedSince = max(f.getContactTime(), l.startedAt)
 	} else if id := findVoterID(r.membership, f.link.Host); id == 0 || id == f.replica {
 		return false
 	}
@@ -288,7 +288,7 @@ func (r *Replica) isLate(f *follower) bool {
 
 // hasRecentContact reports whether f has answered as recently as a healthy follower of a host that is not idle.
 func (r *Replica) hasRecentContact(f *follower) bool {
-	return r.environment.Now-f.contactAt < 3*r.environment.GetRoundInterval()/2
+	return r.environment.Now-f.getContactTime() < 3*r.environment.GetRoundInterval()/2
 }
 
 // hasMissedHeartbeat reports whether f has been silent since a heartbeat that is at least half a round old. Silence
@@ -296,9 +296,12 @@ func (r *Replica) hasRecentContact(f *follower) bool {
 func (r *Replica) hasMissedHeartbeat(f *follower) bool {
 	e := r.environment
 	l := r.leadership
-	sentAt := l.heartbeatAt
-	if e.Now-sentAt < e.GetRoundInterval()/2 {
-		sentAt = l.previousHeartbeatAt
+	sentAt, previousSentAt := l.heartbeatAt, l.previousHeartbeatAt
+	if f.isSupporting() {
+		sentAt, previousSentAt = f.link.exchange.sentAt, f.link.exchange.previousSentAt
 	}
-	return f.contactAt < sentAt && !r.hasRecentContact(f)
+	if e.Now-sentAt < e.GetRoundInterval()/2 {
+		sentAt = previousSentAt
+	}
+	return f.getContactTime() < sentAt && !r.hasRecentContact(f)
 }

@@ -94,6 +94,7 @@ func (r *Replica) reconsiderPreVote() {
 
 // isSticky reports whether the replica has a leader that it believes to be alive.
 func (r *Replica) isSticky() bool {
+	r.refreshLeaderContact()
 	e := r.environment
 	return r.leadership != nil || r.following.leader != nil && !r.following.leader.Suspected &&
 		(e.Now-r.following.contactAt < stickyLeaderTimeout.ToDuration(e.ElectionTimeout) || e.Now < e.ResumeAt)

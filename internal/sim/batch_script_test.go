@@ -57,7 +57,10 @@ func (s *script) startBatches() {
 }
 
 func (s *script) waitForHeartbeats() {
-	s.releaseFrames(s.waitForFrames(s.holdMessages(wire.KindHeartbeat, 1, 2)))
+	s.releaseFrames(s.waitForFrames(s.holdFrames(func(m message) bool {
+		isPeriodic := m.Kind == wire.KindExchange && !wire.DecodeExchange(m.body).IsReply
+		return m.sender == 1 && m.receiver == 2 && (isPeriodic || m.Kind == wire.KindHeartbeat && m.Group != wire.CatalogGroup)
+	})))
 	s.runFor(commitDelay)
 }
 

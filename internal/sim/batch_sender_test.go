@@ -102,6 +102,7 @@ func TestFollowerGetsNoRecordWhileItNeedsTermStarts(t *testing.T) {
 			p := s.getHost(3).process
 			p.stopGroup(s.getReplica(3))
 			p.startGroup(s.group).stuckUntil = s.now + electionTimeout
+			s.releaseFrames(s.waitForFrames(s.holdMessages(wire.KindHeartbeatResponse, 3, 1)))
 			return &hold{}
 		},
 	}

@@ -72,7 +72,7 @@ func removeCatalogMessages(frame []byte) []byte {
 		var envelope wire.Envelope
 		start := len(messages) - decoder.Len()
 		if wire.DecodeMessage(&decoder, &envelope); envelope.Group != wire.CatalogGroup || envelope.Kind.IsBatch() ||
-			envelope.Kind.IsReadQuery() {
+			envelope.Kind.IsReadQuery() || envelope.Kind == wire.KindExchange {
 			kept = append(kept, messages[start:len(messages)-decoder.Len()]...)
 		}
 	}
@@ -178,6 +178,7 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindStreamDescription:   describeBody(wire.DecodeStreamDescription),
 	wire.KindFetchNotice:         describeBody(wire.DecodeFetchNotice),
 	wire.KindForwardRejection:    describeBody(wire.DecodeForwardRejection),
+	wire.KindExchange:            describeBody(wire.DecodeExchange),
 	wire.KindCatalog:             func(d *wire.Decoder) string { return string(wire.DecodeCatalogMessage(d).Data) },
 	wire.KindAppend: func(d *wire.Decoder) string {
 		m := wire.DecodeAppend(d)

@@ -93,7 +93,7 @@ func (g *Group) PublishState(state State) {
 			for j := range previous.Progress {
 				if earlier := &previous.Progress[j]; earlier.Host == host {
 					view.Progress[i].Silence = earlier.Silence
-					view.Progress[i].ContactAt.Store(earlier.ContactAt.Load())
+					view.Progress[i].ContactAt.Store(int64(earlier.GetContactTime()))
 				}
 			}
 		}
@@ -135,10 +135,21 @@ type Progress struct {
 	Host       wire.HostID
 	MatchIndex atomic.Uint64
 	ContactAt  atomic.Int64 // monotonic time, or zero
+	// ContactClock, unless nil, holds a time that stands for ContactAt while the replica sleeps.
+	ContactClock atomic.Pointer[atomic.Int64]
 	// IsUnableToApply says that this replica leads, and that the state machine on Host has halted or is far behind.
 	IsUnableToApply atomic.Bool
 	// Silence belongs to the loop.
 	Silence Silence
+}
+
+// GetContactTime returns the monotonic time of the last contact with the member, or zero.
+func (p *Progress) GetContactTime() time.Duration {
+	contactAt := p.ContactAt.Load()
+	if clock := p.ContactClock.Load(); clock != nil {
+		contactAt = max(contactAt, clock.Load())
+	}
+	return time.Duration(contactAt)
 }
 
 // Silence says for how long a replica has led without an answer from a member.

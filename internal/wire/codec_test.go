@@ -38,6 +38,7 @@ var codecs = []codec{
 	newCodec(DecodeRetentionNotice), newCodec(DecodeStateHash),
 	newCodec(DecodeBatch), newCodec(DecodeRecord), newCodec(DecodeBatchDurable), newCodec(DecodeBatchCommitted),
 	newCodec(DecodeBatchOrigins), newCodec(DecodeBatchStored),
+	newCodec(DecodeReadQuery), newCodec(DecodeReadAnswer), newCodec(DecodeTermCheck),
 }
 
 func generateValue[T any](random *rand.Rand) (value T) {
@@ -103,9 +104,8 @@ func TestRoundTrip(t *testing.T) {
 			for length := range encoded {
 				d.Reset(encoded[:length])
 				actual := c.decode(&d)
-				if m, ok := expected.(HeartbeatResponse); ok && m.CanStoreWhileIneligible && length == len(encoded)-1 {
-					m.CanStoreWhileIneligible = false
-					if d.Err() != nil || actual != m {
+				if m, hasFlags := clearOptionalFlags(expected); hasFlags && length == len(encoded)-1 {
+					if d.Err() != nil || !reflect.DeepEqual(actual, m) {
 						t.Fatalf("without the optional byte, decoded %+v with error %v, expected %+v", actual, d.Err(), m)
 					}
 				} else if d.Err() == nil && !endsBeforeFinalFields(encoded, length) {
@@ -164,4 +164,18 @@ func FuzzDecode(f *testing.F) {
 		f.Add(uint8(i), c.generate(random).AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, index uint8, input []byte) { checkDecode(t, codecs[int(index)%len(codecs)], input) })
+}
+
+// clearOptionalFlags returns value without the flags of its optional last byte, and reports whether it had any.
+func clearOptionalFlags(value any) (cleared any, hasFlags bool) {
+	switch m := value.(type) {
+	case Heartbeat:
+		hasFlags, m.IsAnnouncement = m.IsAnnouncement, false
+		return m, hasFlags
+	case HeartbeatResponse:
+		hasFlags = m.CanStoreWhileIneligible || m.IsAnnouncement
+		m.CanStoreWhileIneligible, m.IsAnnouncement = false, false
+		return m, hasFlags
+	}
+	return value, false
 }

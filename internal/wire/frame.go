@@ -214,4 +214,5 @@ const (
 const (
 	KindReadQuery MessageKind = iota + 48
 	KindReadAnswer
+	KindExchange
 )

@@ -138,6 +138,19 @@ func DecodeAppendRejection(d *Decoder) AppendRejection {
 	return AppendRejection{Epoch: d.ReadUvarint(), Hint: DecodePosition(d), Busy: d.ReadBool()}
 }
 
+// The flags in the optional last byte of a Heartbeat and of a HeartbeatResponse.
+const (
+	canStoreFlag byte = 1 << iota
+	announcementFlag
+)
+
+func readOptionalFlags(d *Decoder) byte {
+	if d.Len() == 0 || d.isAtFields() {
+		return 0
+	}
+	return d.ReadUint8()
+}
+
 // Heartbeat asserts leadership and asks for a HeartbeatResponse.
 type Heartbeat struct {
 	Commit  uint64
@@ -146,6 +159,8 @@ type Heartbeat struct {
 	Starts  []TermStart
 	// ConflictIndex, if not zero, is that of an entry that the recipient has acknowledged and the leader's log lacks.
 	ConflictIndex uint64
+	// IsAnnouncement says that each Exchange repeats the heartbeat, until its withdrawal. It is encoded only if set.
+	IsAnnouncement bool
 }
 
 // Kind implements Body.
@@ -157,7 +172,11 @@ func (m Heartbeat) AppendTo(buffer []byte) []byte {
 	buffer = AppendUvarint(buffer, m.Round)
 	buffer = AppendBool(buffer, m.ForRead)
 	buffer = appendTermStarts(buffer, m.Starts)
-	return AppendUvarint(buffer, m.ConflictIndex)
+	buffer = AppendUvarint(buffer, m.ConflictIndex)
+	if m.IsAnnouncement {
+		buffer = append(buffer, announcementFlag)
+	}
+	return buffer
 }
 
 // DecodeHeartbeat reads the body of a KindHeartbeat message.
@@ -168,6 +187,8 @@ func DecodeHeartbeat(d *Decoder) Heartbeat {
 		ForRead:       d.ReadBool(),
 		Starts:        decodeTermStarts(d),
 		ConflictIndex: d.ReadUvarint(),
+
+		IsAnnouncement: readOptionalFlags(d)&announcementFlag != 0,
 	}
 }
 
@@ -183,6 +204,8 @@ type HeartbeatResponse struct {
 	// CanStoreWhileIneligible says that the sender's host has PriorityIneligible although its disk works. It is encoded
 	// only if set, as a last byte that earlier releases ignore.
 	CanStoreWhileIneligible bool
+	// IsAnnouncement says that each Exchange repeats the response, but for Applied, until its withdrawal. It is in that byte too.
+	IsAnnouncement bool
 }
 
 // Kind implements Body.
@@ -197,15 +220,22 @@ func (m HeartbeatResponse) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.CanApply)
 	buffer = AppendUvarint(buffer, m.Applied)
 	buffer = AppendBool(buffer, m.Stable)
+	var flags byte
 	if m.CanStoreWhileIneligible {
-		buffer = AppendBool(buffer, true)
+		flags |= canStoreFlag
+	}
+	if m.IsAnnouncement {
+		flags |= announcementFlag
+	}
+	if flags != 0 {
+		buffer = append(buffer, flags)
 	}
 	return buffer
 }
 
 // DecodeHeartbeatResponse reads the body of a KindHeartbeatResponse message.
 func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
-	return HeartbeatResponse{
+	m := HeartbeatResponse{
 		Round:                d.ReadUvarint(),
 		RepairIndex:          d.ReadUvarint(),
 		LeadershipIneligible: d.ReadBool(),
@@ -213,9 +243,10 @@ func DecodeHeartbeatResponse(d *Decoder) HeartbeatResponse {
 		CanApply:             d.ReadBool(),
 		Applied:              d.ReadUvarint(),
 		Stable:               d.ReadBool(),
-
-		CanStoreWhileIneligible: d.Len() > 0 && !d.isAtFields() && d.ReadBool(),
 	}
+	flags := readOptionalFlags(d)
+	m.CanStoreWhileIneligible, m.IsAnnouncement = flags&canStoreFlag != 0, flags&announcementFlag != 0
+	return m
 }
 
 // CommitNotice advances the recipient's commit index. It has no response.

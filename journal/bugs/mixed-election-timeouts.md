@@ -1,4 +1,4 @@
-# Hosts with a short election timeout replace a healthy leader (open)
+# Hosts with a short election timeout replace a healthy leader
 
 Found by a model that tested the product with several hosts in one process.
 
@@ -10,4 +10,8 @@ Found by a model that tested the product with several hosts in one process.
 drives a host's heartbeats to all peers, its idle mode and its congestion checks, and all of them take the interval for constant. Refusing a
 peer with another ET would forbid every rolling change. `Config.ElectionTimeout` asks for the same value on all hosts.
 
-**Test**, expected to fail: `TestLeaderWithALongerElectionTimeoutKeepsItsFollowers`.
+**Fix.** After finalization, [a leader's host replies](../sleeping-groups.md) to each exchange of its followers' hosts, and that reply counts as a
+heartbeat. So each follower gets them at its own interval. Before a term's first heartbeat or the finalization, and for the catalog, the symptom remains until a host with the
+shorter ET leads.
+
+**Test:** `TestLeaderWithALongerElectionTimeoutKeepsItsFollowers`.

@@ -22,8 +22,8 @@ func TestIdleHostsSendFewerHeartbeatsUntilACall(t *testing.T) {
 		}
 		time.Sleep(5 * electionTimeout)
 		idleAge := measureLongestAge(func() {})
-		expectTrue(t, idleAge > electionTimeout/2 && idleAge <= electionTimeout*6/10,
-			"an idle leader's last contact was up to %v old, expected two rounds of three heartbeat intervals", idleAge)
+		expectTrue(t, idleAge > electionTimeout/5 && idleAge <= electionTimeout*35/100,
+			"an idle leader's last contact was up to %v old, expected three heartbeat intervals", idleAge)
 
 		startedAt := time.Now()
 		c.Propose(1, nil)
