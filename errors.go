@@ -17,7 +17,7 @@ var (
 	// ErrOutcomeUnknown means [Unknown]: the proposal may have committed, or may still commit.
 	ErrOutcomeUnknown = errors.New("termraft: outcome unknown")
 	// ErrApplyTimeout goes with [Committed]: the call ended before this host applied the entry, so it has no value.
-	// The cause need not be a timeout: after a panic in Apply it is [ErrHalted].
+	// The cause need not be a timeout: after a panic in Apply it is [ErrHalted], and a host with a full disk does not wait.
 	ErrApplyTimeout = errors.New("termraft: committed, but not applied on this host")
 )
 

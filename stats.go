@@ -124,7 +124,7 @@ type Stats struct {
 	// DiskCapacityBytes is the size of the volume, and DiskAvailableBytes the part that commands may still use. Both are
 	// zero if [Config].FS cannot measure the volume.
 	DiskCapacityBytes, DiskAvailableBytes int64
-	// DiskFull says that the host refuses commands with [ErrDiskFull].
+	// DiskFull says that the host has no space for commands; see [ErrDiskFull].
 	DiskFull bool
 	// DiskErr is set while writes fail or stall.
 	DiskErr error

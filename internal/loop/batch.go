@@ -82,7 +82,7 @@ func (l *Loop) observeBypassed(r *replica) {
 // enterFastPath lets a replica's next entries go from their batch to the disk and, unless something on this host
 // waits for them or limits them, to the state machine.
 func (r *replica) enterFastPath() {
-	if r.group == nil || r.raft.GetLeaderLink() == nil && !r.raft.IsLeader() {
+	if r.group == nil || r.raft.GetLeaderLink() == nil && !r.raft.IsLeader() || r.hasCalls && r.calls.HasDelegatedEntries() {
 		return
 	}
 	a := &r.applier

@@ -128,6 +128,13 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		if l.markActive(r); r.raft.IsOnFastPath() {
 			return
 		}
+	case wire.KindDelegation:
+		wire.Dispatch(body, wire.DecodeForward, func(m wire.Forward) {
+			l.trackCalls(r)
+			r.calls.HandleDelegation(from, envelope, m)
+		})
+	case wire.KindDelegatedCommit:
+		wire.Dispatch(body, wire.DecodeDelegatedCommit, r.calls.HandleDelegatedCommit)
 	case wire.KindForwardRejection:
 		wire.Dispatch(body, wire.DecodeForwardRejection, func(m wire.ForwardRejection) {
 			r.calls.HandleForwardRejection(m)
@@ -153,7 +160,7 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	envelope := &l.envelope
 	isForeign := r != nil && r.raft.IsForeign(envelope)
 	switch {
-	case envelope.Kind == wire.KindForward:
+	case envelope.Kind == wire.KindForward || envelope.Kind == wire.KindDelegation:
 		wire.Dispatch(&l.decoder, wire.DecodeForward, func(m wire.Forward) {
 			l.calls.HandleForward(nil, from, envelope, m)
 		})

@@ -44,11 +44,7 @@ func (l *Loop) handleSubmission(submission Submission) {
 		l.proposing = append(l.proposing, r)
 	}
 	l.environment.CountNewCall()
-	if !r.hasCalls {
-		r.hasCalls = true
-		r.callsSince = l.environment.Now
-		r.calls.Resume()
-	}
+	l.trackCalls(r)
 	a := &r.applier
 	r.calls.Submit(call, &proposal.Faults{
 		HaltErr: r.getCallError(a.haltErr), AssertionErr: a.assertionErr, DiskErr: l.disk.err,
@@ -76,4 +72,13 @@ func (l *Loop) dispatchCommands() {
 func (l *Loop) markActive(r *replica) {
 	l.requestHousekeeping(r)
 	l.timers.hasWork = true
+}
+
+// trackCalls makes the flushes of r pass through its tracker.
+func (l *Loop) trackCalls(r *replica) {
+	if !r.hasCalls {
+		r.hasCalls = true
+		r.callsSince = l.environment.Now
+		r.calls.Resume()
+	}
 }

@@ -38,6 +38,9 @@ type proposals struct {
 	lastLargeSequence uint64
 	// rejected is set until a later attempt of its term has committed.
 	rejected rejection
+	// delegatedCount is the number of unresolved attempts with isDelegated. delegatedEntries are those of other hosts.
+	delegatedCount   int
+	delegatedEntries fifo.Queue[delegatedEntry]
 }
 
 type pendingProposal struct {
@@ -59,6 +62,9 @@ type attempt struct {
 	dispatch
 	// isSkipped says that the attempt may be among entries that this replica never saw.
 	isSkipped bool
+	// isDelegated says that the leader reports the commit, at committedIndex.
+	isDelegated    bool
+	committedIndex uint64
 }
 
 // dispatch is a proposal's part of the window.
@@ -91,7 +97,7 @@ func (t *Tracker) dispatchProposals() {
 		if t.raft.CheckAdmission(t.raft.GetTerm(), 0) != wire.RejectionRetry {
 			t.appendProposals()
 		}
-	case t.raft.ShouldForward():
+	case t.raft.ShouldForward() || t.raft.ShouldDelegate():
 		t.forwardProposals()
 	}
 	if p.mayHaveFenced && !t.raft.IsLeader() {
@@ -199,7 +205,7 @@ func (t *Tracker) forwardProposals() {
 	sendEntries := func() {
 		if len(t.host.entries) > 0 {
 			entries, data := t.host.Environment.DetachLargeData(t.host.entries)
-			raft.SendToLeader(t.raft, t.proposals.forwardLane, wire.Forward{Entries: entries})
+			t.sendForward(entries)
 			t.host.Environment.AttachData(t.raft.GetLeaderLink(), t.proposals.forwardLane, data)
 			t.host.entries = slices.Delete(t.host.entries, 0, len(t.host.entries))
 			size = 0
@@ -209,6 +215,13 @@ func (t *Tracker) forwardProposals() {
 	t.filterWithinWindow(func(item pendingProposal) bool {
 		if item.rejectedTerm == term || !isReady {
 			isReady = isReady && item.firstSequence == 0
+			return true
+		}
+		if t.isRefusedForSpace(item.request) {
+			item.request.Abort(request.ErrDiskFull)
+			return false
+		}
+		if !t.raft.CanForward() && !t.canDelegate(item.request) {
 			return true
 		}
 		isLarge := t.host.Environment.Limits.IsLarge(len(item.request.Data))

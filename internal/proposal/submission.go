@@ -34,9 +34,9 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 		call.Abort(request.ErrRemoved)
 	case call.Kind == request.KindRead:
 		t.reads.unconfirmed.Push(unconfirmedRead{request: call})
-	case t.raft.LacksSpaceFor(call.EntryKind):
+	case t.isRefusedForSpace(call):
 		call.Abort(request.ErrDiskFull)
-	case faults.DiskErr != nil && !t.raft.CanForward() && !t.raft.IsLeader():
+	case faults.DiskErr != nil && !t.raft.CanForward() && !t.raft.IsLeader() && !t.raft.ShouldDelegate():
 		call.Abort(faults.DiskErr)
 	case call.EntryKind == wire.EntryMembership:
 		if t.proposals.pending.GetLength() > 0 {
@@ -75,6 +75,7 @@ func (t *Tracker) AbortRequests(cause error) {
 	t.proposals.filterWaiting(abort)
 	t.filterReadsAndOperations(abort)
 	t.filterAttempts(abort)
+	t.proposals.delegatedEntries.Drop(t.proposals.delegatedEntries.GetLength())
 	t.proposals.committed.Filter(func(committed *committedProposal) bool {
 		t.proposals.window.Release(int(committed.size))
 		return abort(committed.request)
@@ -105,6 +106,6 @@ func (t *Tracker) filterReadsAndOperations(keep func(*request.Request) bool) {
 // CountRequests returns the number of calls that t holds.
 func (t *Tracker) CountRequests() int {
 	p := &t.proposals
-	return p.countPending() + p.attempts.GetLength() + p.committed.GetLength() +
+	return p.countPending() + p.attempts.GetLength() + p.committed.GetLength() + p.delegatedEntries.GetLength() +
 		t.reads.unconfirmed.GetLength() + t.reads.waiters.GetLength() + t.operations.GetLength()
 }

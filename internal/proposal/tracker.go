@@ -96,7 +96,9 @@ func (t *Tracker) Flush(isStatePartial bool) {
 		t.raft.Flush()
 		t.ResolveAttempts()
 	}
+	t.reportDelegatedCommits()
 	t.confirmReads(isStatePartial)
+	t.abortUnstoredCalls()
 	t.advanceOperations() // the flush may have committed a membership
 	if t.raft.IsRemoved() {
 		t.abortAfterRemoval()
@@ -174,6 +176,7 @@ func (t *Tracker) Shrink() {
 	}
 	t.proposals.attempts.Shrink()
 	t.proposals.committed.Shrink()
+	t.proposals.delegatedEntries.Shrink()
 	t.reads.unconfirmed.Shrink()
 	t.reads.waiters.Shrink()
 }

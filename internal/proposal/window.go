@@ -62,9 +62,14 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 	if firstSequence != 0 {
 		t.host.Environment.ForwardedCount++
 	}
-	t.proposals.attempts.Push(attempt{request: call, sequence: sequence, term: term, firstSequence: firstSequence, dispatch: dispatch{
-		dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size),
-	}})
+	isDelegated := t.raft.ShouldDelegate() && t.canDelegate(call)
+	if isDelegated {
+		t.countDelegated(1)
+	}
+	t.proposals.attempts.Push(attempt{
+		request: call, sequence: sequence, term: term, firstSequence: firstSequence, isDelegated: isDelegated,
+		dispatch: dispatch{dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size)},
+	})
 }
 
 // releaseAttempt drops a, which has not committed, and returns its call.
@@ -80,6 +85,9 @@ func (t *Tracker) endAttempt(a *attempt) {
 	a.request = nil
 	if a.firstSequence != 0 {
 		t.host.Environment.ForwardedCount--
+	}
+	if a.isDelegated {
+		t.countDelegated(-1)
 	}
 }
 

@@ -19,6 +19,8 @@ type DiskSpace struct {
 	IsScarce      bool
 	// AwaitsResults says that the recipient of the message being processed has proposals without a result.
 	AwaitsResults bool
+	// DelegatedCount is the part of Environment.ForwardedCount that was sent as a wire.Delegation.
+	DelegatedCount int
 
 	fullUntil     time.Duration
 	fullLinkCount int
@@ -131,11 +133,28 @@ func (r *Replica) hasSpaceForAppend(m *wire.Append, size int) bool {
 		return true
 	}
 	// A term's first entry and a membership change commit only after the commands that precede them.
-	isNeeded := m.RefusesCommands || e.Space.AwaitsResults
+	isNeeded := m.RefusesCommands || e.Space.AwaitsResults && !e.hasOnlyDelegatedAttempts()
 	return e.requireSpace(size) || isNeeded && e.hasSpaceFor(int64(size)-e.Space.FollowerOvercommitBytes)
 }
 
 // LacksSpaceFor reports whether this host could not store an entry of kind, and so could not see it committed.
 func (r *Replica) LacksSpaceFor(kind wire.EntryKind) bool {
 	return (r.environment.Space.IsFull || r.isLogAtLimit() && r.IsLeader()) && r.NeedsAvailableSpace(kind)
+}
+
+// ShouldDelegate reports whether commands are to be forwarded now as a wire.Delegation, which needs no current log.
+func (r *Replica) ShouldDelegate() bool {
+	return r.LacksSpaceFor(wire.EntryCommand) && r.environment.IsProtocol6Finalized && r.following.leader != nil &&
+		r.log.last > 0 && !r.isLeaderSuspected()
+}
+
+// IsStalledBefore reports whether this follower lacks the entry at index, and refuses entries or is far behind.
+func (r *Replica) IsStalledBefore(index uint64) bool {
+	f := &r.following
+	return index > r.log.last && r.leadership == nil && (f.refusedBytes > 0 || !f.synchronized && !f.isKeepingUp)
+}
+
+// hasOnlyDelegatedAttempts reports whether the host has forwarded commands, and its leaders report all their commits.
+func (e *Environment) hasOnlyDelegatedAttempts() bool {
+	return e.Space.DelegatedCount > 0 && e.Space.DelegatedCount == e.ForwardedCount
 }

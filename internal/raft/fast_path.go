@@ -137,6 +137,9 @@ func (r *Replica) EnterFastPath(bypass Bypass) {
 	}
 }
 
+// LeaveFastPath makes the replica hold its current state.
+func (r *Replica) LeaveFastPath() { r.leaveFastPath() }
+
 // IsOnFastPath reports whether the replica's commands need no Flush.
 func (r *Replica) IsOnFastPath() bool { return r.isOnFastPath }
 

@@ -8,9 +8,11 @@ import (
 
 // The causes with which a request can end. The root package exports and documents them.
 var (
-	ErrTimeout       = errors.New("no result within two election timeouts")
-	ErrTermEnded     = errors.New("leadership term has ended")
-	ErrOverloaded    = errors.New("too much data is pending")
+	ErrTimeout    = errors.New("no result within two election timeouts")
+	ErrTermEnded  = errors.New("leadership term has ended")
+	ErrOverloaded = errors.New("too much data is pending")
+	// ErrNotStored does not match ErrDiskFull, which callers take for a refusal.
+	ErrNotStored     = errors.New("the disk of this host had no space for the entry")
 	ErrDiskFull      = fmt.Errorf("%w, except for the host's reserve", syscall.ENOSPC)
 	ErrTooLarge      = errors.New("entry is too large")
 	ErrClosed        = errors.New("group is stopped or host is closed")

@@ -48,6 +48,8 @@ func (p *process) checkMessage(envelope *wire.Envelope, body *wire.Decoder) {
 		h.checkReplicaID(g, envelope.From)
 	case wire.KindTimeoutNow:
 		w.fireTrigger(triggerTransfer, h)
+	case wire.KindDelegatedCommit:
+		w.count("delegated commit")
 	case wire.KindReadQuery:
 		w.count("read query")
 	case wire.KindSealRequest:

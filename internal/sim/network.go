@@ -100,7 +100,8 @@ func (w *world) transmit(from *process, frame loop.Frame) {
 		p.arrivalAt[frame.Lane] = arrivalAt
 	}
 	w.scheduleArrival(from, frame, arrivalAt-w.now)
-	if w.now < p.duplicateUntil && w.drawChance(0.3) && !hasMessage(frame.Data, wire.KindForward) {
+	if w.now < p.duplicateUntil && w.drawChance(0.3) && !hasMessage(frame.Data, wire.KindForward) &&
+		!hasMessage(frame.Data, wire.KindDelegation) {
 		w.count("duplicate")
 		w.scheduleArrival(from, frame, arrivalAt-w.now+w.drawDuration(4*w.settings.electionTimeout))
 	}
@@ -179,6 +180,7 @@ var bodyDescribers = map[wire.MessageKind]func(*wire.Decoder) string{
 	wire.KindFetchNotice:         describeBody(wire.DecodeFetchNotice),
 	wire.KindForwardRejection:    describeBody(wire.DecodeForwardRejection),
 	wire.KindExchange:            describeBody(wire.DecodeExchange),
+	wire.KindDelegatedCommit:     describeBody(wire.DecodeDelegatedCommit),
 	wire.KindCatalog:             func(d *wire.Decoder) string { return string(wire.DecodeCatalogMessage(d).Data) },
 	wire.KindAppend: func(d *wire.Decoder) string {
 		m := wire.DecodeAppend(d)
