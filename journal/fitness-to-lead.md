@@ -41,3 +41,11 @@ got none back.
 
 The tests of round trips and of freezes remain. They find a distant host and an idle one that freezes, which the new measurements do not.
 In-process callers on the host with the slow `Apply` still fail, since their results come from that replica.
+
+## Two corrections
+
+- In another run with the quota of 0.4 cores, the host got groups back after 7 s and lost them 3 s later. The wait does depend on what a host
+  leads: without its groups it needs less CPU time. A late host now stays `Recovering` while its wait exceeds twice the median peer's, and that
+  by 1 ms. If its work as a follower fits the quota, nothing shows the limit, and only the doubling penalty bounds its returns.
+- A peer without a run in its period reported an `Apply` time of zero, so a host that replayed its log beside idle, equal peers was slow. A
+  peer now repeats its last measurement, and does not count before its first.

@@ -24,8 +24,16 @@ func (l *Link) RecordProcessing(now time.Duration, timing wire.Timing) {
 	}
 }
 
-// RecordApplyTimes supplies the times of the period that the next TakeSample ends.
-func (m *Monitor) RecordApplyTimes(times ApplyTimes) { m.applyTimes = times }
+// RecordApplyTimes supplies the times of the period that the next TakeSample ends. A period without a run keeps the
+// previous High, because an idle host is no faster than it was.
+func (m *Monitor) RecordApplyTimes(times ApplyTimes) {
+	if times.High == 0 {
+		times.High = m.applyTimes.High
+	} else {
+		times.High = max(times.High, time.Microsecond) // the least value that a report tells from none
+	}
+	m.applyTimes = times
+}
 
 // compareService sets Sample.Service, FrameWait and ApplyTime. Peers send frames whether or not this host runs, so their
 // wait includes every cause of a late loop, and does not depend on what this host leads or admits.
@@ -46,9 +54,12 @@ func (m *Monitor) compareService(s *Sample, links []*Link) {
 	// A peer of protocol version 5 reports neither.
 	m.reportingLinks = slices.DeleteFunc(append(m.reportingLinks[:0], links...), func(l *Link) bool { return !l.Service.IsPresent })
 	s.FrameWait.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.FrameWait) })
-	s.ApplyTime.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.HighApplyTime) })
 	s.PeerLoad = int(m.computeMedian(links, func(l *Link) time.Duration { return time.Duration(l.Report.Load) }))
-	s.FrameWait.Count, s.ApplyTime.Count = len(m.reportingLinks), len(m.reportingLinks)
+	s.FrameWait.Count = len(m.reportingLinks)
+	// A peer that has applied nothing since its start is no reference.
+	m.reportingLinks = slices.DeleteFunc(m.reportingLinks, func(l *Link) bool { return l.Service.HighApplyTime == 0 })
+	s.ApplyTime.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.HighApplyTime) })
+	s.ApplyTime.Count = len(m.reportingLinks)
 	if m.isTransferring(s) {
 		s.FrameWait.Count = 0
 	}

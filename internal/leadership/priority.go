@@ -47,6 +47,9 @@ type PriorityTracker struct {
 	// frameWaitTest finds a lack of CPU time and a slow interface, and applyTest slow state machines.
 	frameWaitTest, applyTest sustainedTest
 	slowness                 Slowness
+	// residualWaitTest finds the smaller wait that remains once a late host has handed over its groups.
+	residualWaitTest sustainedTest
+	wasLate          bool
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
 	unstableUntil time.Duration
 }
@@ -115,6 +118,11 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	wait, hasUsualLoad := sample.FrameWait, s.Load <= 2*sample.PeerLoad+IdleWeight
 	isWaitExcessive := wait.Count > 0 && hasUsualLoad && computeExcess(wait.Own, wait.Peer, 0) > 0
 	isLate := s.frameWaitTest.addPeriod(isWaitExcessive, sample.Elapsed)
+	s.residualWaitTest.addPeriod(wait.Count > 0 && wait.Own > wait.Peer+max(wait.Peer, minResidualWait), sample.Elapsed)
+	s.wasLate = isLate || s.wasLate && now < s.getPenaltyEnd()
+	if s.wasLate && !s.IgnoresSlowness && s.residualWaitTest.evidence > sustainedExcessTime/2 {
+		s.unstableUntil = max(s.unstableUntil, now+minPenalty)
+	}
 	apply := sample.ApplyTime
 	appliesSlowly := s.applyTest.addPeriod(apply.Count > 0 && apply.Own > slowApplyFactor*apply.Peer+minApplyGain, sample.Elapsed)
 	switch {

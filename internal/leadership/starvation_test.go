@@ -8,12 +8,13 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
+var promptService = wire.ServiceReport{IsPresent: true, FrameWait: 100}
+
 // expectHandoverOfStarvedHost runs a host for a minute. Each tick is 400 ms late, and each round trip and write takes as
-// long, while its peers need 1 ms. busyTimePerTick is the wall time that the loop spends in steps.
-func expectHandoverOfStarvedHost(t *testing.T, busyTimePerTick time.Duration) {
+// long, while its peers need 1 ms. busyTimePerTick is the wall time that the loop spends in steps. The peers report service.
+func expectHandoverOfStarvedHost(t *testing.T, busyTimePerTick time.Duration, service wire.ServiceReport) {
 	const tickInterval, delay = 100 * time.Millisecond, 400 * time.Millisecond
 	report := wire.HostReport{RoundTrip: time.Millisecond, LeastRoundTrip: time.Millisecond, WriteTime: time.Millisecond}
-	service := wire.ServiceReport{IsPresent: true, FrameWait: 100}
 	links := []*health.Link{{Report: report, Service: service}, {Report: report, Service: service}}
 	monitor, tracker := health.NewMonitor(0, time.Second), PriorityTracker{ElectionTimeout: time.Second}
 	var now, busyTime time.Duration
@@ -38,9 +39,10 @@ func expectHandoverOfStarvedHost(t *testing.T, busyTimePerTick time.Duration) {
 }
 
 func TestHostThatIsStarvedBetweenStepsHandsOver(t *testing.T) {
-	expectHandoverOfStarvedHost(t, 10*time.Millisecond)
+	expectHandoverOfStarvedHost(t, 10*time.Millisecond, promptService)
+	expectHandoverOfStarvedHost(t, 10*time.Millisecond, wire.ServiceReport{}) // peers of protocol version 5
 }
 
 func TestHostThatIsStarvedWithinStepsHandsOver(t *testing.T) {
-	expectHandoverOfStarvedHost(t, 400*time.Millisecond)
+	expectHandoverOfStarvedHost(t, 400*time.Millisecond, promptService)
 }

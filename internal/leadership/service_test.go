@@ -1,0 +1,58 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/health"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+const samplePeriod = 100 * time.Millisecond
+
+// A host that replays its log or catches up is the only one that applies entries.
+func TestIdlePeersShowNoHostToApplySlowly(t *testing.T) {
+	const applyTime = 5 * time.Millisecond
+	for peerApplyTime, expected := range map[time.Duration]wire.Priority{
+		0: wire.PriorityNormal, applyTime: wire.PriorityNormal, time.Nanosecond: wire.PrioritySlow,
+	} {
+		own, peer := health.NewMonitor(0, time.Second), health.NewMonitor(0, time.Second)
+		peer.RecordApplyTimes(health.ApplyTimes{Median: peerApplyTime, High: peerApplyTime})
+		links, tracker := []*health.Link{{}}, PriorityTracker{ElectionTimeout: time.Second}
+		var now time.Duration
+		for now < 5*time.Second {
+			now += samplePeriod
+			peer.RecordApplyTimes(health.ApplyTimes{})
+			links[0].Service = peer.TakeSample(now, 0, 0, nil).Service
+			own.RecordApplyTimes(health.ApplyTimes{Median: applyTime, High: applyTime})
+			tracker.Update(now, own.TakeSample(now, 0, 0, links))
+		}
+		if priority, reason := tracker.GetPriority(now); priority != expected {
+			t.Errorf("beside an idle peer that took %v, the priority is %d, expected %d: %s", peerApplyTime, priority, expected, reason)
+		}
+	}
+}
+
+func TestLateHostRecoversOnlyWithItsResidualWait(t *testing.T) {
+	tracker := PriorityTracker{ElectionTimeout: time.Second}
+	var now time.Duration
+	for _, phase := range []struct {
+		wait     time.Duration
+		expected wire.Priority
+	}{
+		{4 * time.Millisecond, wire.PriorityNormal},
+		{13 * time.Millisecond, wire.PrioritySlow},
+		{4 * time.Millisecond, wire.PriorityRecovering},
+		{1500 * time.Microsecond, wire.PriorityNormal},
+		{4 * time.Millisecond, wire.PriorityNormal},
+	} {
+		for end := now + 2*time.Minute; now < end; now += samplePeriod {
+			tracker.Update(now, &health.Sample{
+				Elapsed: samplePeriod, PeerCount: 4, FrameWait: health.Comparison{Own: phase.wait, Peer: time.Millisecond, Count: 4},
+			})
+		}
+		if priority, reason := tracker.GetPriority(now); priority != phase.expected {
+			t.Fatalf("at %v, with a wait of %v, the priority is %d, expected %d: %s", now, phase.wait, priority, phase.expected, reason)
+		}
+	}
+}
