@@ -9,5 +9,8 @@ its answer serves while the next one is slow or fails.
 | All hosts get new IP addresses: a client's p99 | 2.8 s | 0.4 s | Repeating the lookup while a connect is silent |
 | Two hosts move in turn, with DNS 15 s stale: until the second is ready | 16 s | 1.8 s | Tunnels to the addresses of connected peers |
 
+That first figure depended on timing: if the new address still refused, the dial waited 3 s for the old one (p99 2.7 s). A dial now fails
+once all addresses of the latest answer have.
+
 A peer's source address is used only after a handshake at it: behind a sidecar proxy it is a local address. It is no candidate for
 direct dials, because a silent candidate would keep a dead peer from being reported.

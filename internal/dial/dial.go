@@ -54,12 +54,13 @@ func (d *Dialer) Dial(ctx context.Context, address string) (net.Conn, error) {
 }
 
 type connectResult struct {
+	ip   netip.Addr
 	conn net.Conn
 	err  error
 }
 
 // connectToAny starts the next of ips whenever one fails or stays silent. While all are silent it repeats the lookup, at
-// doubling intervals, because the host may have moved.
+// doubling intervals, because the host may have moved. It fails once all addresses of the latest answer have failed.
 func (d *Dialer) connectToAny(ctx context.Context, host, port string, ips []netip.Addr) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -67,10 +68,11 @@ func (d *Dialer) connectToAny(ctx context.Context, host, port string, ips []neti
 	defer close(returned)
 	timer := time.NewTimer(fallbackDelay)
 	defer timer.Stop()
-	var failures []error
-	for startedCount, lookupDelay := 0, fallbackDelay; len(failures) < len(ips); {
+	failures, latestAnswer := map[netip.Addr]error{}, ips
+	isUndecided := func(ip netip.Addr) bool { return failures[ip] == nil }
+	for startedCount, lookupDelay := 0, fallbackDelay; slices.ContainsFunc(latestAnswer, isUndecided); {
 		if startedCount < len(ips) {
-			go d.runAttempt(ctx, net.JoinHostPort(ips[startedCount].Unmap().String(), port), results, returned)
+			go d.runAttempt(ctx, ips[startedCount], port, results, returned)
 			startedCount++
 			timer.Reset(fallbackDelay)
 		}
@@ -79,12 +81,15 @@ func (d *Dialer) connectToAny(ctx context.Context, host, port string, ips []neti
 			if result.err == nil {
 				return result.conn, nil
 			}
-			failures = append(failures, result.err)
+			failures[result.ip] = result.err
 		case <-timer.C:
 			if startedCount == len(ips) {
 				go d.repeatLookup(ctx, host, answers)
 			}
 		case answer := <-answers:
+			if len(answer) > 0 {
+				latestAnswer = answer
+			}
 			for _, ip := range answer {
 				if !slices.Contains(ips, ip) {
 					ips = append(slices.Clip(ips), ip)
@@ -94,7 +99,7 @@ func (d *Dialer) connectToAny(ctx context.Context, host, port string, ips []neti
 			lookupDelay *= 2
 		}
 	}
-	return nil, failures[0]
+	return nil, failures[latestAnswer[0]]
 }
 
 func (d *Dialer) repeatLookup(ctx context.Context, host string, answers chan<- []netip.Addr) {
@@ -105,15 +110,15 @@ func (d *Dialer) repeatLookup(ctx context.Context, host string, answers chan<- [
 	}
 }
 
-// runAttempt connects to address, and sends the outcome to results unless returned is closed.
-func (d *Dialer) runAttempt(ctx context.Context, address string, results chan<- connectResult, returned <-chan struct{}) {
+// runAttempt connects to ip, and sends the outcome to results unless returned is closed.
+func (d *Dialer) runAttempt(ctx context.Context, ip netip.Addr, port string, results chan<- connectResult, returned <-chan struct{}) {
 	connect := connectTCP
 	if d.connect != nil {
 		connect = d.connect
 	}
-	conn, err := connect(ctx, address)
+	conn, err := connect(ctx, net.JoinHostPort(ip.Unmap().String(), port))
 	select {
-	case results <- connectResult{conn, err}:
+	case results <- connectResult{ip, conn, err}:
 	case <-returned:
 		if err == nil {
 			_ = conn.Close()

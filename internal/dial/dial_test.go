@@ -106,6 +106,19 @@ func TestSilentAddressIsLookedUpAgain(t *testing.T) {
 	})
 }
 
+// A host that has moved refuses connections until it has started.
+func TestRefusalAtTheNewAddressEndsTheWaitForTheOldOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newTestDialer(t, 0, func(lookupNumber int64) ([]netip.Addr, error) {
+			if lookupNumber == 1 {
+				return []netip.Addr{silentIP}, nil
+			}
+			return []netip.Addr{refusingIP}, nil
+		})
+		expectDial(t, d, syscall.ECONNREFUSED, fallbackDelay)
+	})
+}
+
 func TestEveryAddressOfANameIsTried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		newDialer := func(ips ...netip.Addr) *Dialer {
