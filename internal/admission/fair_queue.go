@@ -11,6 +11,8 @@ var byteCosts = [request.PriorityCount]int{
 	request.PriorityFenced: 1, request.PriorityHigh: 1, request.PriorityNormal: 4, request.PriorityLow: 16,
 }
 
+const maxSpareFlows, maxSpareFlowCapacity = 1024, 1024
+
 // FairQueue orders waiting calls. The priority that is furthest behind its share goes next, so one that has had no
 // calls waits for no turn. The flows of a priority, which K identifies, share it equally by deficit round robin. Each
 // flow keeps its order. The queue is ready for use once QuantumBytes is set.
@@ -22,6 +24,8 @@ type FairQueue[K comparable, T any] struct {
 	// virtualTime is the startTime that the last item had.
 	virtualTime   int
 	length, bytes int
+	// spare holds up to maxSpareFlows empty flows, whose arrays are reused.
+	spare []*flow[K, T]
 }
 
 type priorityLevel[K comparable, T any] struct {
@@ -67,7 +71,12 @@ func (q *FairQueue[K, T]) Push(priority request.Priority, key K, item T, size in
 		if level.flows == nil {
 			level.flows = make(map[K]*flow[K, T])
 		}
-		f = &flow[K, T]{key: key, creditBytes: q.QuantumBytes}
+		if last := len(q.spare) - 1; last >= 0 {
+			f, q.spare[last], q.spare = q.spare[last], nil, q.spare[:last]
+		} else {
+			f = new(flow[K, T])
+		}
+		f.key, f.creditBytes = key, q.QuantumBytes
 		level.flows[key] = f
 		level.turns.Push(f)
 	}
@@ -95,7 +104,7 @@ func (q *FairQueue[K, T]) FilterWhile(shouldContinue func() bool, keep func(T) b
 		level.startTime = q.virtualTime + next.size*byteCosts[priority]
 		f.creditBytes -= next.size
 		if q.dropFirst(f); f.items.GetLength() == 0 {
-			delete(level.flows, f.key)
+			q.removeFlow(level, f)
 			level.turns.Drop(1)
 		}
 	}
@@ -124,6 +133,15 @@ func (l *priorityLevel[K, T]) selectFlow(quantumBytes int) *flow[K, T] {
 		f.creditBytes += quantumBytes
 		l.turns.Drop(1)
 		l.turns.Push(f)
+	}
+}
+
+// removeFlow forgets f, which is empty. The caller removes it from level.turns.
+func (q *FairQueue[K, T]) removeFlow(level *priorityLevel[K, T], f *flow[K, T]) {
+	delete(level.flows, f.key)
+	if len(q.spare) < maxSpareFlows && f.items.GetCapacity() <= maxSpareFlowCapacity {
+		var noKey K
+		f.key, q.spare = noKey, append(q.spare, f)
 	}
 }
 
@@ -163,7 +181,7 @@ func (q *FairQueue[K, T]) filterFlows(filter func(*flow[K, T])) {
 		level.turns.Filter(func(turn **flow[K, T]) bool {
 			f := *turn
 			if filter(f); f.items.GetLength() == 0 {
-				delete(level.flows, f.key)
+				q.removeFlow(level, f)
 			}
 			return f.items.GetLength() > 0
 		})

@@ -19,16 +19,20 @@ const backlogQuantumBytes = 4 << 10
 
 // backlog holds the calls that have left the inbox and wait for a later pass of the loop.
 type backlog struct {
-	waiting *admission.FairQueue[*task.Group, loop.Submission] // nil while it is empty
+	waiting *admission.FairQueue[*task.Group, loop.Submission] // nil once it has been empty for an election timeout
+	usedAt  time.Duration
 	intake  admission.Intake
 }
 
 // selectPass returns the calls of the next pass, in the array of arrivals.
 func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop.Submission, maxCount int) []loop.Submission {
-	if b.waiting == nil {
-		if len(arrivals) <= maxCount {
-			return arrivals
+	if b.waiting.GetLength() == 0 && len(arrivals) <= maxCount {
+		if now-b.usedAt > electionTimeout {
+			b.waiting = nil
 		}
+		return arrivals
+	}
+	if b.usedAt = now; b.waiting == nil {
 		b.waiting = &admission.FairQueue[*task.Group, loop.Submission]{QuantumBytes: backlogQuantumBytes}
 	}
 	for _, submission := range arrivals {
@@ -48,9 +52,6 @@ func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop
 		}
 		return false
 	})
-	if b.waiting.GetLength() == 0 {
-		b.waiting = nil
-	}
 	return selected
 }
 
@@ -66,7 +67,7 @@ func (e *Engine) limitSubmissions(now time.Duration, input *loop.Input, isOpen b
 		load, isSaturated := e.loop.GetLoad()
 		b.intake.Update(now, electionTimeout, e.config.Quota, load, b.waiting.GetBytes(), isSaturated)
 	}
-	if b.waiting != nil {
+	if b.waiting.GetLength() > 0 {
 		e.inbox.wakeLoop()
 	}
 }

@@ -13,7 +13,27 @@ import (
 // each apply item and the watchdog while it ends the call. Only a holder of a reference may use the request. A reference
 // that is never released is harmless, because the garbage collector then frees the request: the loop releases only those
 // of calls that have succeeded.
-var pool = sync.Pool{New: func() any { return newPooledRequest() }}
+var pool sync.Pool
+
+// refillCount is the number of objects that a caller allocates when it finds a pool empty. During a garbage collection,
+// a goroutine's first allocation makes it mark at least 64 KiB of the heap, which then pays for its next ones. If each
+// caller of a backlog allocated its own request, that work would lengthen the backlog. See journal/caller-allocation.md.
+const refillCount = 128
+
+// refillPool adds all but one of refillCount new objects to target, and returns that one. They are separate allocations,
+// so that a long call keeps no other request in memory.
+func refillPool[T any](target *sync.Pool, allocate func() T) T {
+	for range refillCount - 1 {
+		target.Put(allocate())
+	}
+	return allocate()
+}
+
+// refillBufferBytes is the capacity of a new request's buffer. It follows the data for which callers have had to allocate.
+var refillBufferBytes atomic.Int32
+
+// maxRefillBufferBytes bounds the buffers of one refill to 512 KiB.
+const maxRefillBufferBytes = 4 << 10
 
 // reuseState is apart from Request, so that a future does not pay for it.
 type reuseState struct {
@@ -35,7 +55,14 @@ const maxBufferBytes = 64 << 10
 
 // Acquire returns an empty request with one reference.
 func Acquire() *Request {
-	r := pool.Get().(*Request)
+	r, isReused := pool.Get().(*Request)
+	if !isReused {
+		r = refillPool(&pool, func() *Request {
+			added := newPooledRequest()
+			added.reuse.buffer = make([]byte, 0, max(refillBufferBytes.Load(), overheadBytes))
+			return added
+		})
+	}
 	r.reuse.referenceCount.Store(1)
 	return r
 }
@@ -82,6 +109,9 @@ func (r *Request) CopyData() {
 		r.Data, r.reuse.buffer = bytes.Clone(r.Data), nil
 		if cap(r.Data) <= maxBufferBytes {
 			r.reuse.buffer = r.Data
+		}
+		if bytes := int32(cap(r.Data)); cap(r.Data) <= maxRefillBufferBytes && refillBufferBytes.Load() != bytes {
+			refillBufferBytes.Store(bytes)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (w *Waiters) WaitUntilDone(r *Request, cancelled <-chan struct{}, getCause 
 	}
 	done, isReused := w.pool.Get().(waiter)
 	if !isReused {
-		done = make(waiter, 1)
+		done = refillPool(&w.pool, func() waiter { return make(waiter, 1) })
 	}
 	r.SetListener(done)
 	if cancelled == nil { // a select would cost twice as much
