@@ -19,6 +19,8 @@ The two changes of the second row were not measured separately. Kernels before 6
 - **Repeating large frames failed.** On a path with too small an MTU, the frame blocked each new connection, and the leader resigned after 30 s
   instead of under 5. One repetition was enough for that. Emptying the history at each large frame also lost the small frames
   around it, so a signal now takes the large frame's number.
+- **Small frames add up.** On that path, the probes behind a large frame were repeated in one write, which exceeded the MTU too: 13 of 60 runs
+  took 27 s. The first KiB of a retransmission now has its own write.
 - **Waiting for the next frame was wrong.** A lane without a permanent connection kept its unacknowledged frames until then, so a catalog
   request could arrive long after its timeout. The loss of a connection with such frames now causes one dial, whose failure drops them.
 - **Stalls alone find a lossy link late,** since the shorter timeout prevents most of them: see the third row. `TCP_INFO` now supplies the loss rate too.

@@ -18,6 +18,9 @@ const (
 	firstRetransmittingVersion = 6
 	// maxRetransmissionCount connections in a row without an acknowledgement drop the frames, which may be the cause.
 	maxRetransmissionCount = 8
+	// retransmissionHeadBytes is the size of the first write of a retransmission, which is below any MTU. On a path that drops
+	// larger packets, its frames still arrive, and reveal the loss of an omitted one.
+	retransmissionHeadBytes = 1 << 10
 	// minOwnBatchBytes is the size from which a batch has a buffer of its own.
 	minOwnBatchBytes = 32 << 10
 )

@@ -123,7 +123,14 @@ func (w *writer) writeBatch() (hasWritten bool, err error) {
 		data = append(start.encode(), data...)
 	}
 	w.hasWrittenStart, w.hasWrittenEnd = w.hasWrittenStart || isStarting, w.hasWrittenEnd || isEnding
-	err = w.writeData(data, needsConfirmation, hasFragments)
+	headBytes := 0
+	if isStarting && w.numbering.firstNumber < w.numbering.firstNewNumber && len(data) > retransmissionHeadBytes {
+		headBytes = retransmissionHeadBytes
+		err = w.writeData(data[:headBytes], true, false)
+	}
+	if err == nil {
+		err = w.writeData(data[headBytes:], needsConfirmation, hasFragments)
+	}
 	w.fragments.reset()
 	if isFinished && err == nil {
 		w.lane.peer.transport.bytesSent.Add(uint64(w.batch.frameBytes))
