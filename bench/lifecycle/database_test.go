@@ -101,13 +101,14 @@ func (d *database) readState(input io.Reader, getPieceBytes func() int, writePie
 	return databaseState{appliedIndex: counters[0], entryCount: counters[1]}, err
 }
 
-// stagingDatabase adds StagedRestorer, and writes within the host's budget.
+// stagingDatabase adds StagedRestorer and StateHasher, and writes within the host's budget.
 type stagingDatabase struct {
 	*database
 	disk   *termraft.Disk
 	staged sync.Map // from the id to a databaseState
 }
 
+func (d *stagingDatabase) HashState() uint64             { return 1 + d.entryCount.Load() }
 func (d *stagingDatabase) SetDisk(disk *termraft.Disk)   { d.disk = disk }
 func (d *stagingDatabase) ListStaged() ([]uint64, error) { return nil, nil } // it never restarts
 func (d *stagingDatabase) DiscardStaged(id uint64) error { d.staged.Delete(id); return nil }

@@ -63,14 +63,20 @@ func (r *Replica) isCaughtUpVoter(voter wire.Member) bool {
 	return voter == r.getSelf() || f != nil && r.isCaughtUp(f) && !f.link.isDiskFull
 }
 
-// LacksCaughtUpQuorum reports whether the replica leads, and can commit nothing until another one has caught up.
+// LacksCaughtUpQuorum reports whether the replica leads, and has no healthy majority until another one has caught up. A brief
+// lag does not count, and neither does the time that the followers take to store the term's first entry.
 func (r *Replica) LacksCaughtUpQuorum() bool {
-	return r.leadership != nil && !hasQuorum(r.membership, r.isCaughtUpVoter)
+	e, l := r.environment, r.leadership
+	isHealthy := func(voter wire.Member) bool {
+		f := l.findVoter(voter)
+		return r.isCaughtUpVoter(voter) || f != nil && r.isReplicatingFrom(f, l.commitSamples[0]) && !f.link.isDiskFull
+	}
+	return l != nil && e.Now-l.startedAt >= maxFollowerLag.ToDuration(e.ElectionTimeout) && !hasQuorum(r.membership, isHealthy)
 }
 
 // ListCaughtUpQuorum returns the hosts of a leader and of its caught-up voters, or nil if they cannot commit by themselves.
 func (r *Replica) ListCaughtUpQuorum() (hosts []wire.HostID) {
-	if r.leadership == nil || r.LacksCaughtUpQuorum() {
+	if r.leadership == nil || !hasQuorum(r.membership, r.isCaughtUpVoter) {
 		return nil
 	}
 	for _, voter := range r.membership.Voters {

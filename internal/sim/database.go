@@ -61,7 +61,8 @@ func (r *replica) addExtensions() {
 	if s.hasDatabases {
 		r.state.database = h.getDatabase(r.record.id)
 		if r.hasDatabaseAcrossDestruction() && !r.shouldKeepDestroyedDatabase() {
-			*r.state.database = database{}
+			// The deletion is late, so a staged snapshot may be that of the group's successor.
+			*r.state.database = database{staged: r.state.database.staged}
 			r.state.database.replaceContent(databaseContent{})
 		}
 		r.machine.Database = r.state

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -161,7 +162,11 @@ func (r *payloadReader) Read(output []byte) (int, error) {
 func (r *payloadReader) fillBuffer() (err error) {
 	snapshot := &r.file.snapshot
 	end := min(r.offset+streamBufferBytes, snapshot.Size)
-	if r.buffer, err = r.file.readPayload(r.buffer, r.offset, end); err != nil {
+	err = r.file.store.Budget.Run(iobudget.Background, 0, func() (err error) {
+		r.buffer, err = r.file.readPayload(r.buffer, r.offset, end)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	r.offset, r.checksum = end, wire.UpdateChecksum(r.checksum, r.buffer)

@@ -158,10 +158,12 @@ func TestSnapshotIsStreamedFromAFollowerWithoutAFile(t *testing.T) {
 	})
 }
 
-// Without a FetchNotice, each host keeps at most 64 MiB of its log for an absent member, or none if it has just compacted.
-func TestStreamSurvivesLeaderChangesAndKeepsTheLog(t *testing.T) {
+// Each new leader hears from host 3 before its slow follower has stored the term's first entry.
+func TestStreamSurvivesLeaderChanges(t *testing.T) {
 	runStreamCluster(t, func(t *testing.T, c *streamCluster) {
 		c.receiver.readDelay = 4 * electionTimeout
+		c.delaySyncs(1, electionTimeout/16)
+		c.delaySyncs(2, electionTimeout/16)
 		c.startReceiver()
 		c.waitForStage()
 		for turn := 0; c.receiver.commitCount.Load() == 0 && turn < 40; turn++ {
@@ -172,6 +174,7 @@ func TestStreamSurvivesLeaderChangesAndKeepsTheLog(t *testing.T) {
 		}
 		c.expectStateOf(1)
 		expectEqual(t, "calls of StageSnapshot", c.receiver.stageCount.Load(), 1)
+		expectEqual(t, "number of views", c.viewCounts[1].Load()+c.viewCounts[2].Load(), 1)
 	})
 }
 
