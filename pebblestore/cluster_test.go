@@ -37,8 +37,10 @@ type pebbleDisk struct{ fs *pebblevfs.MemFS }
 
 func (d pebbleDisk) OpenDatabase(termraft.HostID) (termrafttest.Database[*pebblestore.Store], error) {
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply:     applyQueueCommand,
-		Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = d.fs, 256<<10 },
+		Apply: applyQueueCommand,
+		Configure: func(options *pebble.Options) {
+			options.FS, options.MemTableSize = d.fs, 256<<10
+		},
 	})
 	return pebbleDatabase{database}, err
 }

@@ -20,10 +20,22 @@ import (
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
-// configuredFS carries further options to openWithFailures.
+// configuredFS carries further options to openWithFailures and openDatabase.
 type configuredFS struct {
 	pebblevfs.FS
 	configure func(*pebble.Options)
+}
+
+func configureForFS(options *pebble.Options, fs pebblevfs.FS) {
+	options.FS = fs
+	if configured, isConfigured := fs.(configuredFS); isConfigured {
+		configured.configure(options)
+	}
+}
+
+// enableLog gives the database Pebble's own log, which the previous release always had.
+func enableLog(fs pebblevfs.FS) configuredFS {
+	return configuredFS{fs, func(options *pebble.Options) { options.DisableWAL = false }}
 }
 
 // openWithFailures returns a database without compactions, whose failure goes to the channel instead of ending the process.
@@ -32,17 +44,15 @@ func openWithFailures(fs pebblevfs.FS, directory string) (*pebblestore.Database,
 	database, err := pebblestore.Open(directory, pebblestore.Options{
 		Apply: applyQueueCommand, CacheBytes: 1 << 20, OnFailure: func(err error) { failures <- err },
 		Configure: func(options *pebble.Options) {
-			options.FS, options.MemTableSize, options.DisableAutomaticCompactions = fs, 1<<20, true
+			options.MemTableSize, options.DisableAutomaticCompactions = 1<<20, true
 			options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-			if configured, isConfigured := fs.(configuredFS); isConfigured {
-				configured.configure(options)
-			}
+			configureForFS(options, fs)
 		},
 	})
 	return database, failures, err
 }
 
-// runSession opens the database, calls use, and closes it. Each open flushes the log of the previous one to a table.
+// runSession opens the database, calls use, and closes it. That writes a table, unless the database has a log, which the next open flushes.
 func runSession(t *testing.T, fs pebblevfs.FS, use func(*pebblestore.Database)) {
 	t.Helper()
 	database, _, err := openWithFailures(fs, "database")
@@ -131,6 +141,11 @@ func cloneAllData(fs *pebblevfs.MemFS) *pebblevfs.MemFS {
 // writeSessions gives group 1 batches in three tables, a blob file and two log files, and group 2 three batches in the first table.
 func writeSessions(t *testing.T) *pebblevfs.MemFS {
 	fs := pebblevfs.NewCrashableMem()
+	writeSessionsTo(t, enableLog(fs))
+	return fs
+}
+
+func writeSessionsTo(t *testing.T, fs pebblevfs.FS) {
 	runSession(t, fs, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), 3, 10)
 		appendValues(t, database.NewStore(2), 3, 10)
@@ -140,11 +155,18 @@ func writeSessions(t *testing.T) *pebblevfs.MemFS {
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 2<<10) }) // for a blob file
 	// That is more than Pebble's first memtable holds, and too little for a flush.
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 40, 8<<10) })
-	return fs
 }
 
 func TestDamagedFileLeavesAPrefixOfEachGroup(t *testing.T) {
-	original := writeSessions(t)
+	t.Run("with a log", func(t *testing.T) { testDamagedFiles(t, writeSessions(t)) })
+	t.Run("without a log", func(t *testing.T) {
+		fs := pebblevfs.NewCrashableMem()
+		writeSessionsTo(t, fs)
+		testDamagedFiles(t, fs)
+	})
+}
+
+func testDamagedFiles(t *testing.T, original *pebblevfs.MemFS) {
 	damages := map[string]func(*testing.T, pebblevfs.FS, string){
 		"removed": func(t *testing.T, fs pebblevfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
 		"emptied": func(t *testing.T, fs pebblevfs.FS, path string) { writeFile(t, fs, path, nil) },
@@ -191,7 +213,7 @@ func TestMissingManifestMarkerKeepsTheTables(t *testing.T) {
 func writeGap(t *testing.T) *pebblevfs.MemFS {
 	fs := pebblevfs.NewCrashableMem()
 	for session := range 3 {
-		runSession(t, fs, func(database *pebblestore.Database) {
+		runSession(t, enableLog(fs), func(database *pebblestore.Database) {
 			appendValues(t, database.NewStore(1), 3, 10)
 			if session == 0 {
 				appendValues(t, database.NewStore(2), 3, 6<<10)

@@ -41,6 +41,9 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 	watched := watchedFile{
 		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory && category != restoreCategory,
 	}
+	if isTableFile(name) && fs.database.isOpen.Load() {
+		watched.keptFileCount = 1 // for the manifest, whose failure ends the process, and for the next Open
+	}
 	if err := watched.runWrite(func() (err error) {
 		watched.File, err = fs.FS.Create(name, category)
 		return err
@@ -76,18 +79,19 @@ func (fs failureFS) OpenDir(name string) (pebblevfs.File, error) {
 
 // MkdirAll implements pebblevfs.FS.
 func (fs failureFS) MkdirAll(path string, permissions os.FileMode) error {
-	return fs.database.reserve.runWrite(func() error { return fs.FS.MkdirAll(path, permissions) })
+	return fs.database.reserve.runWrite(0, func() error { return fs.FS.MkdirAll(path, permissions) })
 }
 
 type watchedFile struct {
 	pebblevfs.File
 	database           *Database
 	isLog, usesReserve bool
+	keptFileCount      int
 }
 
 func (f watchedFile) runWrite(write func() error) error {
 	if f.usesReserve {
-		return f.checkResult(f.database.reserve.runWrite(write))
+		return f.checkResult(f.database.reserve.runWrite(f.keptFileCount, write))
 	}
 	return f.checkResult(write())
 }

@@ -38,7 +38,9 @@ func TestRemoteReadFailsOverFromAReplicaThatIsDeletedAfterItsBarrier(t *testing.
 
 func checkReadDuringDeletion(t *testing.T) {
 	cluster := termrafttest.NewCluster(t, termrafttest.Config[*pebblestore.Store]{
-		NewDatabaseDisk: func() termrafttest.DatabaseDisk[*pebblestore.Store] { return pebbleDisk{pebblevfs.NewCrashableMem()} },
+		NewDatabaseDisk: func() termrafttest.DatabaseDisk[*pebblestore.Store] {
+			return pebbleDisk{pebblevfs.NewCrashableMem()}
+		},
 	})
 	key := fmt.Appendf(nil, "%09d", cluster.Propose(1, []byte("value")).Index)
 	network, addresses := memnet.New(), map[termraft.HostID]string{}

@@ -14,8 +14,8 @@ const (
 	reserveFileBytes = 4 << 20
 )
 
-// reserve keeps disk space in files without content. Pebble opens a database only after it has flushed its log to a
-// table, so a host could not otherwise restart on a full volume.
+// reserve keeps disk space in files without content. Without it, a host on a full volume could neither flush, which
+// its log's compaction waits for, nor restart.
 type reserve struct {
 	directory       directory
 	targetFileCount int
@@ -30,21 +30,22 @@ func isVolumeFull(err error) bool {
 }
 
 // runWrite calls write, which must be repeatable, and releases a file for each time that it finds the volume full.
-func (r *reserve) runWrite(write func() error) error {
+// It leaves keptFileCount files.
+func (r *reserve) runWrite(keptFileCount int, write func() error) error {
 	for {
-		if err := write(); !isVolumeFull(err) || !r.releaseFile() {
+		if err := write(); !isVolumeFull(err) || !r.releaseFile(keptFileCount) {
 			return err
 		}
 	}
 }
 
-func (r *reserve) releaseFile() (isReleased bool) {
+func (r *reserve) releaseFile(keptFileCount int) (isReleased bool) {
 	r.semaphore <- struct{}{}
 	defer func() { <-r.semaphore }()
 	r.isComplete.Store(false)
 	d := r.directory
 	names, err := d.fs.List(d.joinPath(reserveDirectory))
-	if err != nil || len(names) == 0 || d.fs.Remove(d.joinPath(reserveDirectory, names[0])) != nil {
+	if err != nil || len(names) <= keptFileCount || d.fs.Remove(d.joinPath(reserveDirectory, names[0])) != nil {
 		return false
 	}
 	_ = d.syncEntries(reserveDirectory) // a journaling filesystem reuses the blocks only then; the write shows a failure

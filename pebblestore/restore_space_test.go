@@ -20,7 +20,7 @@ import (
 func TestLogFilesTakeOnlyTheSpaceOfTheirContent(t *testing.T) {
 	const stateBytes = 4 << 20
 	directory := t.TempDir()
-	database, err := pebblestore.Open(directory, pebblestore.Options{Apply: applyQueueCommand})
+	database, err := pebblestore.Open(directory, pebblestore.Options{Apply: applyQueueCommand, Configure: enableLog(nil).configure})
 	require.NoError(t, err)
 	appendValues(t, database.NewStore(1), stateBytes/(32<<10), 32<<10)
 	require.NoError(t, database.Close())
@@ -159,7 +159,7 @@ func openBesideUnflushedLog(t *testing.T, initialBytes int64) *pebblestore.Datab
 	const keyCount, valueBytes, freeBytes = 128, 64 << 10, 6 << 20
 	volume := &measuredVolume{FS: pebblevfs.NewMem()}
 	volume.capacityBytes.Store(initialBytes)
-	database := openDatabase(t, volume)
+	database := openDatabase(t, enableLog(volume))
 	store := database.NewStore(2)
 	appendValues(t, store, keyCount, valueBytes)
 	_, err := store.SyncState() // Pebble writes its log asynchronously

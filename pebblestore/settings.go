@@ -17,9 +17,9 @@ const (
 	// formatVersion must be one that the previous release's Pebble reads, because a database cannot return to an earlier one.
 	formatVersion = pebble.FormatValueSeparation
 
-	// cacheDivisor gives the caches a fraction of the memory.
-	cacheDivisor     = 8
-	minMemtableBytes = 32 << 20
+	// The caches and each memtable take these fractions of the memory.
+	cacheDivisor, memtableDivisor      = 8, 128
+	minMemtableBytes, maxMemtableBytes = 32 << 20, 256 << 20
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
 	// maxSublevelCount leaves room for the small flushes of many labels.
@@ -43,9 +43,13 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
 	settings = &pebble.Options{
 		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
-		MemTableSize:               minMemtableBytes,
-		MaxOpenFiles:               int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
-		L0StopWritesThreshold:      maxSublevelCount,
+		MemTableSize:          uint64(min(max(memoryBytes/memtableDivisor, minMemtableBytes), maxMemtableBytes)),
+		MaxOpenFiles:          int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
+		L0StopWritesThreshold: maxSublevelCount,
+		// The host's log has every entry that a crash can take from the memtables. Pebble's own would spare a restart
+		// their replay and a label its flush, but triples the writes. Options.Configure can enable it where the disk has
+		// bandwidth to spare; see journal/pebble-write-path.md.
+		DisableWAL:                 true,
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 	}
 	for level := range settings.TargetFileSizes {

@@ -52,7 +52,7 @@ type watchableDisk struct{ fs *pebblevfs.MemFS }
 
 func (d watchableDisk) OpenDatabase(termraft.HostID) (termrafttest.Database[watchableStore], error) {
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: incrementCounters, Configure: func(options *pebble.Options) { options.FS = d.fs },
+		Apply: incrementCounters, Configure: func(options *pebble.Options) { configureForFS(options, enableLog(d.fs)) },
 	})
 	return watchableDatabase{database}, err
 }

@@ -23,7 +23,7 @@ import (
 
 func openDatabase(t *testing.T, fs pebblevfs.FS) *pebblestore.Database {
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS = fs },
+		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { configureForFS(options, fs) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })
@@ -94,12 +94,12 @@ func TestWriteErrorEndsTheProcess(t *testing.T) {
 	}
 	if write := writes[*failedWrite]; write != nil {
 		var isFailing atomic.Bool
-		store := openDatabase(t, errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		store := openDatabase(t, enableLog(errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && isFailing.CompareAndSwap(true, false) {
 				return errorfs.ErrInjected
 			}
 			return nil
-		}))).NewStore(1)
+		})))).NewStore(1)
 		isFailing.Store(true)
 		for index := range uint64(1000) {
 			write(store, index+2)

@@ -177,18 +177,11 @@ func TestFailedRepairOfATableIsRetried(t *testing.T) {
 	}
 }
 
-// flushLog relies on the flush that follows the deletion of a log.
-func flushLog(t *testing.T, memory pebblevfs.FS, database *pebblestore.Database) {
-	removeDatabaseFiles(t, memory, ".log")
-	_, err := database.NewStore(9).SyncState()
-	require.NoError(t, err)
-}
-
 func TestReadRepairsADeletedTable(t *testing.T) {
 	memory := pebblevfs.NewMem()
 	runSession(t, memory, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), 1, 10)
-		flushLog(t, memory, database)
+		require.NoError(t, database.Flush())
 		removeDatabaseFiles(t, memory, ".sst")
 		if index := checkPrefix(t, database, 1); index != 1 {
 			t.Errorf("the applied index is %d, expected 1", index)
@@ -225,7 +218,7 @@ func TestSyncStateFailsIfADeletedTableHasNoDescriptor(t *testing.T) {
 	require.NoError(t, err)
 	store := database.NewStore(1)
 	appendValues(t, store, 1, 10)
-	flushLog(t, memory, database)
+	require.NoError(t, database.Flush())
 	checkPrefix(t, database, 1) // opens the table, so that no background read misses it
 	removeDatabaseFiles(t, memory, ".sst")
 	if _, err := store.SyncState(); !errors.Is(err, fs.ErrNotExist) || len(failures) != 1 {

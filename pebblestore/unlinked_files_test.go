@@ -35,7 +35,7 @@ func expectStoredIndex(t *testing.T, memory pebblevfs.FS, expected uint64) {
 func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
 	const roundCount, commandCount = 6, 3
 	memory := pebblevfs.NewCrashableMem()
-	runSession(t, memory, func(database *pebblestore.Database) {
+	runSession(t, enableLog(memory), func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		for range roundCount {
 			removeDatabaseFiles(t, memory, ".log")
@@ -55,12 +55,16 @@ func TestDeletionOfAReusableLogIsNoFailure(t *testing.T) {
 	memory := pebblevfs.NewMem()
 	database, err := pebblestore.Open("database", pebblestore.Options{
 		Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
-		Configure: func(options *pebble.Options) { options.FS, options.Cleaner = memory, pebble.DeleteCleaner{} },
+		Configure: func(options *pebble.Options) {
+			options.FS, options.Cleaner, options.DisableWAL = memory, pebble.DeleteCleaner{}, false
+		},
 	})
 	require.NoError(t, err)
 	for range roundCount {
 		appendValues(t, database.NewStore(1), 1, 10)
-		flushLog(t, memory, database)
+		removeDatabaseFiles(t, memory, ".log")
+		_, err := database.NewStore(9).SyncState() // it flushes the deleted log
+		require.NoError(t, err)
 	}
 	require.NoError(t, database.Close())
 	expectStoredIndex(t, memory, roundCount)

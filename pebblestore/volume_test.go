@@ -74,7 +74,7 @@ func openInBackground(t *testing.T, fs pebblevfs.FS, releaseOpen func()) (databa
 
 func TestDatabaseOpensOnAFullVolume(t *testing.T) {
 	volume := newLimitedVolume()
-	runSession(t, volume, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+	runSession(t, enableLog(volume), func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
 	for range 2 { // the reserve is refilled
 		volume.isFull.Store(true)
 		database, failure := openInBackground(t, volume, func() { volume.isFull.Store(false) })
@@ -89,7 +89,7 @@ func TestDatabaseOpensOnAFullVolume(t *testing.T) {
 
 func TestOpenFailsOnAFullVolumeWithoutAReserve(t *testing.T) {
 	volume := newLimitedVolume()
-	runSession(t, volume, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
+	runSession(t, enableLog(volume), func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
 	require.NoError(t, volume.RemoveAll("database/reserve"))
 	volume.isFull.Store(true)
 	if _, failure := openInBackground(t, volume, func() { volume.isFull.Store(false) }); !errors.Is(failure, syscall.ENOSPC) {
@@ -118,12 +118,12 @@ func TestFailedLogCreationEndsTheProcess(t *testing.T) {
 		return
 	}
 	var isFailing atomic.Bool
-	store := openDatabase(t, errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	store := openDatabase(t, enableLog(errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && isFailing.Load() {
 			return errorfs.ErrInjected
 		}
 		return nil
-	}))).NewStore(1)
+	})))).NewStore(1)
 	isFailing.Store(true)
 	appendValues(t, store, 100, 8<<10)
 }

@@ -43,7 +43,7 @@ func (f overwritingFile) Write(data []byte) (int, error) {
 func TestRepeatedWriteHasTheOriginalData(t *testing.T) {
 	t.Chdir(t.TempDir())
 	fs := overwritingFS{pebblevfs.Default, new(atomic.Bool)}
-	runSession(t, fs, func(database *pebblestore.Database) {
+	runSession(t, enableLog(fs), func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		for _, isFull := range []bool{false, true} {
 			fs.isFull.Store(isFull)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"os"
@@ -73,10 +74,13 @@ func TestDatabaseWritesToTheVolume(t *testing.T) {
 	}
 	store, initialBytes := opened.(database).NewStore(1), device.GetStatistics().WrittenBytes
 	const valueBytes = 1 << 20
-	store.Apply(termraft.Entry{Index: 1, Data: append(encodeKey(slotPrefix, 1), make([]byte, valueBytes)...)})
-	_, err = store.SyncState()
+	value := make([]byte, valueBytes)
+	_, _ = rand.Read(value) // Pebble compresses its tables
+	store.Apply(termraft.Entry{Index: 1, Data: append(encodeKey(slotPrefix, 1), value...)})
+	err = store.StoreLabel("label") // so that SyncState waits for a flush
+	_, syncErr := store.SyncState()
 	addedBytes := device.GetStatistics().WrittenBytes - initialBytes
-	if err := errors.Join(err, opened.Close()); err != nil || addedBytes < valueBytes {
+	if err := errors.Join(err, syncErr, opened.Close()); err != nil || addedBytes < valueBytes {
 		t.Errorf("the volume got %d bytes and the error is %v, expected at least %d bytes", addedBytes, err, valueBytes)
 	}
 }
