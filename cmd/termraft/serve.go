@@ -154,14 +154,27 @@ func (s *servedHost) serveClients(ctx context.Context, tlsConfig *tls.Config, ou
 	group.Go(func() error {
 		if err := s.host.WaitReady(ctx); err == nil {
 			s.storeInitialHosts()
-			_, _ = fmt.Fprintf(output, "host %d is ready with %d groups: HTTP on %s, pipelined protocol on %s\n",
-				s.host.ID(), len(s.host.Groups()), httpListener.Addr(), clientListener.Addr())
+			writeUnlessDone(ctx, output, fmt.Sprintf("host %d is ready with %d groups: HTTP on %s, pipelined protocol on %s\n",
+				s.host.ID(), len(s.host.Groups()), httpListener.Addr(), clientListener.Addr()))
 		} else if ctx.Err() == nil {
 			s.logger.Warn("a replica is not ready", "error", err)
 		}
 		return nil
 	})
 	return group.Wait()
+}
+
+// writeUnlessDone returns once ctx is done even if output blocks, as it does if it shares a pipe with an unread log.
+func writeUnlessDone(ctx context.Context, output io.Writer, text string) {
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		_, _ = io.WriteString(output, text)
+	}()
+	select {
+	case <-written:
+	case <-ctx.Done():
+	}
 }
 
 func listenForClients(ctx context.Context, address string, tlsConfig *tls.Config) (net.Listener, error) {
