@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0-20270110000944-7e94dccc4b40
+	github.com/lorimer-scheduling/termraft v0.0.0-20270110010155-50fe75da2c7e
 )
 
 require (
