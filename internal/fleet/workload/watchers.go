@@ -15,6 +15,9 @@ import (
 
 const watchViolation = "watches"
 
+// watchStartInterval spreads the starts over the setup, as connectConcurrency does for the connections.
+const watchStartInterval = time.Millisecond
+
 // WatchStatistics describes what the workers' watches have delivered.
 type WatchStatistics struct {
 	// StartDelay runs from a task's intended submission until its worker knows, and EndDelay likewise from its finish.
@@ -72,6 +75,7 @@ func (w *watchers) startWatches(d *Driver) {
 func (w *watchers) startWatch(
 	ctx context.Context, client *scheduler.Client, group termraft.GroupID, worker string, handleEvent func(release.Assignment),
 ) {
+	time.Sleep(watchStartInterval)
 	w.goroutines.Go(func() {
 		started, lastEnded := map[taskOfWorker]uint64{}, release.Assignment{}
 		err := release.WatchAssignments(ctx, client, group, worker, func(event release.Assignment) {
