@@ -1,9 +1,11 @@
 package certs
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,8 +28,13 @@ import (
 //
 // An HTTPS server reads its settings from the returned value, so modify that rather than a clone.
 func LoadTLSConfig(files Files) (*tls.Config, error) {
-	roots := &reloader[x509.CertPool]{load: func() (*x509.CertPool, error) { return loadPool(files.CA) }}
-	certificate := &reloader[tls.Certificate]{}
+	roots := &reloader[x509.CertPool]{paths: []string{files.CA}, load: func() (*x509.CertPool, error) { return loadPool(files.CA) }}
+	certificate := &reloader[tls.Certificate]{
+		paths: []string{files.CA, files.Certificate, files.Key},
+		isExpired: func(current *tls.Certificate) bool {
+			return current.Leaf == nil || time.Now().After(current.Leaf.NotAfter)
+		},
+	}
 	var err error
 	if roots.value, err = roots.load(); err != nil {
 		return nil, err
@@ -51,6 +58,7 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 	config.GetConfigForClient = func(info *tls.ClientHelloInfo) (*tls.Config, error) {
 		if check := trust.GetOwnLeafCheck(info.Context()); check != nil {
 			checkHost.Store(&check)
+			certificate.dropContents()
 		}
 		if trust.IsPeerHandshake(info.Context()) {
 			return nil, nil // keeps any hooks that the caller has set on a clone
@@ -138,17 +146,37 @@ func loadPool(path string) (*x509.CertPool, error) {
 // reloader keeps the last value that load returned without an error.
 type reloader[T any] struct {
 	load func() (*T, error)
+	// load is skipped while the files at paths have the contents from which value was loaded, unless isExpired, if set, holds.
+	paths     []string
+	isExpired func(*T) bool
 
 	mutex     sync.Mutex
 	value     *T
+	contents  [][]byte
 	isFailing bool
 }
 
+func (r *reloader[T]) dropContents() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.contents = nil
+}
+
 func (r *reloader[T]) getCurrent() *T {
+	contents := make([][]byte, len(r.paths))
+	for i, path := range r.paths {
+		contents[i], _ = os.ReadFile(path) // load reports the error
+	}
+	r.mutex.Lock()
+	value, isUnchanged := r.value, slices.EqualFunc(contents, r.contents, bytes.Equal)
+	r.mutex.Unlock()
+	if isUnchanged && (r.isExpired == nil || !r.isExpired(value)) {
+		return value
+	}
 	value, err := r.load()
 	r.mutex.Lock()
-	if err != nil {
-		value = r.value
+	if r.contents = contents; err != nil {
+		value, r.contents = r.value, nil
 	}
 	isNewFailure := err != nil && !r.isFailing
 	r.value, r.isFailing = value, err != nil

@@ -78,7 +78,9 @@ type Client struct {
 	blockedRoutes      []*route    // those with blocked calls
 	hedgedRequests     hedgedRequests
 	monitor            monitor
-	dialCredit         int // in replies
+	dialCredit         int       // in replies
+	congestedUntil     time.Time // see congestionTime
+	parallelDials      parallelDials
 	isSeekingSuccessor bool
 	inFlightCount      int
 	lastAttemptID      uint64

@@ -3,7 +3,6 @@ package remote
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"maps"
 	"net"
@@ -14,7 +13,6 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/rawio"
-	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 // clientConnection is one connection to a host, from before the dial until its failure. Its writer sends all buffered
@@ -46,6 +44,8 @@ type clientConnection struct {
 	progressReportedAt time.Time
 	// surplusCheckAt is when the client next decides whether to keep the connection. Each attempt postpones it.
 	surplusCheckAt time.Time
+	queuedUntil    time.Time // see isQueued
+	needsSlot      atomic.Bool
 	// isDialled says that the host's kernel has accepted the connection.
 	isDialled atomic.Bool
 	// A chunk of a large write, or of a large reply, has been transferred since the monitor's last check.
@@ -87,6 +87,7 @@ func (c *Client) openConnection(target *endpoint) *clientConnection {
 		endpoint: target, address: target.address, cancel: cancel, wakeWriter: make(chan struct{}, 1),
 		attempts: map[uint64]pendingAttempt{}, openedAt: time.Now(),
 	}
+	connection.needsSlot.Store(c.config.TLS != nil)
 	c.connections[connection] = struct{}{}
 	c.startMonitor(connection.openedAt)
 	c.goroutines.Go(func() { c.reportFailure(connection, c.runConnection(ctx, connection)) })
@@ -94,19 +95,25 @@ func (c *Client) openConnection(target *endpoint) *clientConnection {
 }
 
 func (c *Client) runConnection(ctx context.Context, connection *clientConnection) error {
+	releaseSlot, err := c.acquireDialSlot(ctx, connection)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
 	rawConn, err := c.config.Dial(ctx, connection.endpoint.host, connection.address)
 	if err != nil {
 		return err
 	}
 	connection.isDialled.Store(true)
 	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
-	conn, err := wrapTLS(rawio.Wrap(rawConn), c.config.TLS, connection.address)
+	conn, err := wrapTLS(rawio.Wrap(rawConn), c.config.TLS, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
 	if err != nil {
 		return err
 	}
 	if _, err := conn.Write(appendHandshake(nil, connection.endpoint.host)); err != nil {
 		return err
 	}
+	releaseSlot()
 	frames := newSmallFrameReader(conn)
 	frames.onProgress = func() {
 		connection.hasReadChunk.Store(true)
@@ -137,25 +144,12 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	connection.setHealth(connection.endpoint.failureCount == 0)
 	now := time.Now()
 	connection.surplusCheckAt = now.Add(c.getIdleTimeout())
+	c.resumeChecks(now)
 	c.cancelParallelDials(connection.endpoint, now)
 	c.closeLeastUsedConnection(now)
 	c.releaseBlockedCalls(slices.Clone(c.blockedRoutes)...)
 	c.closeReplacedConnections(connection, now)
 	return nil
-}
-
-func wrapTLS(conn net.Conn, config *tls.Config, address string) (net.Conn, error) {
-	if config == nil {
-		return conn, nil
-	}
-	var err error
-	config = config.Clone()
-	// crypto/tls has no hook through which certs.LoadTLSConfig could supply the current CA bundle.
-	config.RootCAs = trust.RefreshPool(config.RootCAs)
-	if config.ServerName == "" {
-		config.ServerName, _, err = net.SplitHostPort(address)
-	}
-	return tls.Client(conn, config), err
 }
 
 func (c *Client) writeRequests(ctx context.Context, connection *clientConnection, conn net.Conn) error {
@@ -301,6 +295,7 @@ func (c *Client) failConnection(connection *clientConnection, cause error) {
 	if !connection.isEstablished && connection.isCurrent() {
 		target.dialErr = cause
 	}
+	c.resumeChecks(now)
 	c.detachConnection(connection, now)
 	c.closeConnection(connection, cause, now)
 	if connection.isEstablished || len(c.connections) == 0 {

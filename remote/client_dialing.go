@@ -2,6 +2,7 @@ package remote
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -26,7 +27,20 @@ const (
 // grows quickly, so that hosts that are slow because all clients connect at once get few further dials.
 var parallelDialChecks = [...]int{0, stalledCheckLimit, checksPerElectionTimeout, 2 * checksPerElectionTimeout}
 
-var errSurplusConnection = errors.New("the client has a connection to another host")
+// parallelDials counts the dials beside an open connection since the last prompt reply. If they do not help, all hosts are slow, and
+// each handshake makes them slower. So the delay before the next one doubles, up to maxParallelDialDoublings times.
+type parallelDials struct {
+	count  int
+	lastAt time.Time
+	delay  time.Duration
+}
+
+const maxParallelDialDoublings = 4
+
+var (
+	errSurplusConnection = errors.New("the client has a connection to another host")
+	errSlowHandshake     = fmt.Errorf("%w: the handshake has taken longer than that of another host", termraft.ErrTimeout)
+)
 
 // dialReason says what a dial is for, which decides what pays for it.
 type dialReason int
@@ -77,8 +91,11 @@ func (c *Client) addDialCredit(replyCount int) {
 
 // reserveDial reports whether the client may dial one more of alternatives, and charges its credit if it must.
 func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now time.Time) bool {
-	if reason == dialForSpreading || reason == dialForRequest && c.hasWaitedForConnections(alternatives, now) {
+	if reason == dialForSpreading || reason == dialForRequest && c.reserveParallelDial(alternatives, now) {
 		return true
+	}
+	if now.Before(c.congestedUntil) || c.parallelDials.count > 1 {
+		return false
 	}
 	requiredCredit := repliesPerDial
 	if reason == dialForCopy {
@@ -91,19 +108,33 @@ func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now ti
 	return true
 }
 
-// hasWaitedForConnections reports whether the open connections to endpoints have had their time.
-func (c *Client) hasWaitedForConnections(endpoints []*endpoint, now time.Time) bool {
+// reserveParallelDial reports whether the open connections to endpoints, if there are any, have had their time.
+func (c *Client) reserveParallelDial(endpoints []*endpoint, now time.Time) bool {
 	var openCount int
 	var newestAt time.Time
 	for _, each := range endpoints {
-		if each.connection != nil {
-			if openCount++; each.connection.openedAt.After(newestAt) {
-				newestAt = each.connection.openedAt
-			}
+		connection := each.connection
+		if connection == nil {
+			continue
+		}
+		// The monitor's count, unlike the clock, excludes the time in which the client had no core to read a notice.
+		if !connection.isEstablished && (connection.isQueued(now) || connection.silentCheckCount < stalledCheckLimit) {
+			return false
+		}
+		if openCount++; connection.openedAt.After(newestAt) {
+			newestAt = connection.openedAt
 		}
 	}
-	checkCount := parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]
-	return now.Sub(newestAt) >= time.Duration(checkCount)*c.getMonitorInterval()
+	if openCount == 0 {
+		return true
+	}
+	dials, checkCount := &c.parallelDials, parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]
+	if now.Sub(newestAt) < time.Duration(checkCount)*c.getMonitorInterval() || now.Sub(dials.lastAt) < scaleBackoff(dials.delay, c.inFlightCount) {
+		return false
+	}
+	delay := c.config.ElectionTimeout << min(dials.count, maxParallelDialDoublings)
+	*dials = parallelDials{count: dials.count + 1, lastAt: now, delay: delay - rand.N(delay/2)}
+	return true
 }
 
 // dialReplica starts a connection to target if that is due and allowed, with a probe if the host has failed.
@@ -221,7 +252,7 @@ func (c *Client) cancelParallelDials(winner *endpoint, now time.Time) {
 		}
 		if !isNeeded {
 			connection.setHealth(connection.endpoint.failureCount == 0)
-			c.closeConnection(connection, errSurplusConnection, now)
+			c.closeConnection(connection, connection.describeFailure(errSlowHandshake), now)
 		}
 	}
 }

@@ -69,6 +69,22 @@ func (c *Client) startMonitor(now time.Time) {
 	}
 }
 
+func (c *Client) areAllConnectionsQueued(now time.Time) bool {
+	for connection := range c.connections {
+		if !connection.isQueued(now) {
+			return false
+		}
+	}
+	return len(c.connections) > 0
+}
+
+// resumeChecks follows the end of a connection's wait in a queue.
+func (c *Client) resumeChecks(now time.Time) {
+	if c.monitor.isRunning && c.monitor.stride > stalledCheckLimit {
+		c.setStride(stalledCheckLimit, now)
+	}
+}
+
 func (c *Client) setStride(stride int, now time.Time) {
 	m := &c.monitor
 	m.stride, m.checks.interval, m.checks.previousAt = stride, time.Duration(stride)*c.getMonitorInterval(), now
@@ -79,6 +95,9 @@ func (c *Client) setStride(stride int, now time.Time) {
 func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
 	m := &c.monitor
 	m.recentLatency = max(latency, m.recentLatency-m.recentLatency/latencyDecayCount)
+	if latency < stalledCheckLimit*c.getMonitorInterval() {
+		c.parallelDials = parallelDials{}
+	}
 	if m.quietCount = 0; m.stride > 1 {
 		c.setStride(1, now)
 	}
@@ -142,7 +161,9 @@ func (c *Client) runChecks() {
 	// After its first failover, a client with few requests has no need for frequent checks.
 	stride := 1
 	if m.quietCount++; m.quietCount > stalledCheckLimit && c.inFlightCount < callsPerBackoffShare {
-		stride = stalledCheckLimit
+		if stride = stalledCheckLimit; c.areAllConnectionsQueued(now) {
+			stride = checksPerElectionTimeout
+		}
 	}
 	if stride != m.stride {
 		c.setStride(stride, now)
@@ -154,8 +175,13 @@ func (c *Client) runChecks() {
 func (c *Client) checkConnections() {
 	// All stalled hosts are marked before any request moves, so that none moves from one of them to another.
 	var stalled []*clientConnection
+	now := time.Now()
 	for connection := range c.connections {
 		if connection.creditTransfers(); !connection.isWaiting() {
+			continue
+		}
+		if connection.isQueued(now) {
+			connection.silentCheckCount, connection.stalledCheckCount = 0, 0
 			continue
 		}
 		connection.silentCheckCount += c.monitor.stride

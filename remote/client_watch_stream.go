@@ -125,7 +125,7 @@ func (c *Client) sendCredit(stream *watchStream, size int) {
 }
 
 // checkSilence moves the watches of a connection whose heartbeats have stopped. It always looks twice, because a client that
-// has been paused has not read its input yet.
+// has been paused has not read its input yet. It waits longer while all hosts seem slow.
 func (c *Client) checkSilence(connection *clientConnection) {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
@@ -134,14 +134,15 @@ func (c *Client) checkSilence(connection *clientConnection) {
 	}
 	recheckDelay := c.config.WatchTimeout / 10
 	receivedAt := connection.openedAt.Add(time.Duration(connection.receivedAge.Load()))
-	remaining := c.config.WatchTimeout - recheckDelay - time.Since(receivedAt)
+	timeout := max(c.config.WatchTimeout, 2*c.monitor.recentLatency) << min(c.parallelDials.count, maxParallelDialDoublings)
+	remaining := timeout - recheckDelay - time.Since(receivedAt)
 	isSilent := remaining <= 0 && connection.wasSilent
 	if connection.wasSilent = remaining <= 0 && !isSilent; !isSilent {
-		connection.silenceTimer.Reset(max(remaining, recheckDelay))
+		connection.silenceTimer.Reset(min(max(remaining, recheckDelay), c.config.WatchTimeout))
 		return
 	}
 	connection.setHealth(false)
-	err := connection.describeFailure(fmt.Errorf("%w: no heartbeat for WatchTimeout = %v", termraft.ErrTimeout, c.config.WatchTimeout))
+	err := connection.describeFailure(fmt.Errorf("%w: no heartbeat for %v", termraft.ErrTimeout, timeout))
 	for _, stream := range connection.streams {
 		stream.cancel(err)
 	}

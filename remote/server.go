@@ -158,11 +158,13 @@ func (s *Server) Serve(listener net.Listener) error {
 		return nil
 	}
 	defer set.releaseSocket()
+	handshakes := &listen.HandshakeQueue{NoticeInterval: queueNoticeInterval.ToDuration(s.electionTimeout), Admit: set.startConnection}
+	defer handshakes.Close()
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			set.startConnection(conn)
+			handshakes.AddConnection(conn)
 		case s.draining.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

@@ -69,7 +69,7 @@ func issueClientConfig(t *testing.T, authority *certs.Authority, name string, ro
 // exchangeHandshake sends the handshake over rawConn, and returns the connection and the server's refusal, if any.
 func exchangeHandshake(t *testing.T, rawConn net.Conn, config *tls.Config) (net.Conn, error) {
 	t.Cleanup(func() { _ = rawConn.Close() })
-	conn, err := wrapTLS(rawConn, config, "localhost:1")
+	conn, err := wrapTLS(rawConn, config, "localhost:1", nil)
 	require.NoError(t, err, conn.SetDeadline(time.Now().Add(time.Minute)))
 	if _, err := conn.Write(appendHandshake(nil, anyHost)); err != nil {
 		return conn, err

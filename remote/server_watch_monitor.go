@@ -17,8 +17,10 @@ const (
 	watchCheckInterval = timing.ET / 10
 	// heartbeatsPerTimeout leaves a late heartbeat more than half of the client's timeout.
 	heartbeatsPerTimeout = 3
-	// A watched replica begins a read barrier every barrierInterval, and is stale if that takes barrierTimeout.
+	// A watched replica begins a read barrier every barrierInterval, and is stale if that takes barrierTimeout, or twice as long as
+	// recent barriers of the host have taken. Moving the watches of a host that is merely slow would only add to its load.
 	barrierInterval, barrierTimeout = timing.ET * 4 / 10, timing.ET / 2
+	slowCheckDecay                  = 0.98
 	// progressInterval is the time between two reports of a watch's cursor, which keep it within the events that hosts retain.
 	progressInterval = timing.ET
 )
@@ -32,6 +34,9 @@ var (
 type watchMonitor struct {
 	electionTimeout time.Duration
 	wake            chan struct{}
+
+	// slowCheckCount is a decaying maximum of the checks that a successful barrier has taken. Only runChecks uses it.
+	slowCheckCount float64
 
 	// mutex is taken after that of a connection.
 	mutex       sync.Mutex
@@ -91,10 +96,11 @@ func (m *watchMonitor) runChecks(ctx context.Context) {
 			continue
 		}
 		for group, watched := range groups {
-			if err := watched.checkFreshness(group); err != nil {
+			if err := m.checkFreshness(watched, group); err != nil {
 				m.endWatches(watched, err)
 			}
 		}
+		m.slowCheckCount *= slowCheckDecay
 		now := time.Now()
 		for _, c := range connections {
 			c.checkWatches(now, progressInterval.ToDuration(m.electionTimeout))
@@ -105,7 +111,7 @@ func (m *watchMonitor) runChecks(ctx context.Context) {
 
 // checkFreshness returns an error if the replica may lack events that have committed more than an election timeout ago. It
 // counts checks instead of reading the clock, so a pause of this process is one check.
-func (g *watchedGroup) checkFreshness(group *termraft.Group) error {
+func (m *watchMonitor) checkFreshness(g *watchedGroup, group *termraft.Group) error {
 	g.checkCount++
 	if g.barrier != nil {
 		select {
@@ -113,9 +119,11 @@ func (g *watchedGroup) checkFreshness(group *termraft.Group) error {
 			_, err := g.barrier.Wait()
 			if g.barrier = nil; err != nil && !errors.Is(err, termraft.ErrOverloaded) {
 				return err
+			} else if err == nil {
+				m.slowCheckCount = max(m.slowCheckCount, float64(g.checkCount))
 			}
 		default:
-			if g.checkCount >= int(barrierTimeout/watchCheckInterval) {
+			if g.checkCount >= max(int(barrierTimeout/watchCheckInterval), int(2*m.slowCheckCount)) {
 				return errReplicaStale
 			}
 		}

@@ -91,7 +91,7 @@ func TestIdleConnectionsHoldNoGoroutine(t *testing.T) {
 				rawConn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 				require.NoError(t, err)
 				t.Cleanup(func() { _ = rawConn.Close() })
-				conn, err := wrapTLS(rawConn, tlsConfig, address)
+				conn, err := wrapTLS(rawConn, tlsConfig, address, nil)
 				require.NoError(t, err, conn.SetDeadline(time.Now().Add(time.Minute)))
 				_, writeErr := conn.Write(appendHandshake(nil, 1))
 				reply, err := newFrameReader(conn).readReply()
@@ -139,4 +139,22 @@ func TestRunningClientFollowsAReplacedAuthority(t *testing.T) {
 	address.Store(new(serveOnLoopback(t, host, replacementTLS)))
 	require.NoError(t, (*latestConn.Load()).Close())
 	proposeCommand(t, client, "b")
+}
+
+// The clients of earlier releases rely on package tls to drop the notices of a host's queue.
+func TestBurstOfTLSClientsIsServedThroughTheQueue(t *testing.T) {
+	_, hostTLS := newAuthority(t)
+	address := serveOnLoopback(t, openSingleHost(t), hostTLS)
+	var conns []net.Conn
+	for range 300 {
+		rawConn, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = rawConn.Close() })
+		conns = append(conns, rawConn)
+	}
+	conn, err := wrapTLS(conns[len(conns)-1], hostTLS, address, nil)
+	require.NoError(t, err, conn.SetDeadline(time.Now().Add(time.Minute)))
+	_, writeErr := conn.Write(appendHandshake(nil, 1))
+	reply, err := newFrameReader(conn).readReply()
+	require.NoError(t, writeErr, err, reply.Err)
 }

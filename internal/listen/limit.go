@@ -40,7 +40,7 @@ type Tier int
 
 // The tiers.
 const (
-	// TierPipelined is for the workers, which can be arbitrarily many.
+	// TierPipelined is for the workers, which can be arbitrarily many. Its caller passes them through a HandshakeQueue.
 	TierPipelined Tier = iota
 	// TierHTTP lets an operator reach a host that refuses workers.
 	TierHTTP
@@ -105,8 +105,10 @@ type limitedListener struct {
 	closed       context.Context
 	markClosed   context.CancelFunc
 
-	mutex                     sync.Mutex
-	warnedAt, lastHandshakeAt time.Time
+	pacer handshakePacer
+
+	mutex    sync.Mutex
+	warnedAt time.Time
 }
 
 // Limit returns a listener whose Accept skips the connections that would take a reserved descriptor. It calls
@@ -131,11 +133,11 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if !l.waitForHandshakeTurn(conn) {
+		reason := l.tier.checkDescriptor(getDescriptor(conn))
+		if (l.tier != TierPipelined || reason != nil) && !l.pacer.waitForTurn(conn) {
 			CloseSocket(conn)
 			continue
 		}
-		reason := l.tier.checkDescriptor(getDescriptor(conn))
 		if reason == nil {
 			return conn, nil
 		}

@@ -16,5 +16,5 @@ var clientDefects = []defect{
 	},
 	{"silent connection keeps its slot", "transport/handshake_slots.go", "silent.abort()", "_ = silent"},
 	{"peer keeps its handshake slot", "transport/accept.go", "\t\tslots.releaseSlot(conn)\n", ""},
-	{"client keeps its first CA bundle", "../remote/client_connection.go", "config.RootCAs = trust.", "_ = trust."},
+	{"client keeps its first CA bundle", "../remote/client_tls.go", "config.RootCAs = trust.", "_ = trust."},
 }
