@@ -11,8 +11,8 @@ for three such rounds: the origin's, the leader's and the followers'. The rounds
 Frames leave when a write ends, or an interval after the previous frames. Writes start at least an interval apart, so on a slow disk they follow each
 other without a gap. Where a write is shorter than the interval, the frames wait for it, and a round has one write and one frame for each peer, as before.
 
-The interval is twice the least round trip, from 0.6 to 3 ms, divided by the spare cores. With a spare core it is never longer than the earlier rule's. It is never shorter
-than the links' queue delay or 0.25 ms. The spare cores are the idle time of the permitted cores in `/proc/stat`, limited by what `GOMAXPROCS` leaves.
+The interval is twice the least round trip, from 0.7 to 3 ms, divided by the spare cores. With a spare core it is never longer than the earlier rule's. It is never shorter
+than the links' queue delay or 0.4 ms. The spare cores are the idle time of the permitted cores in `/proc/stat`, limited by what `GOMAXPROCS` leaves.
 
 | Input that was considered | Why it is not enough |
 |---|---|
@@ -39,10 +39,18 @@ The rows with two cores ran three clusters at once, and the VM waited for its ho
 | 2, NVMe, 60,000/s | 7.1; 26, 13, 15 | 5.6; 8.8, 13, 12 | 6.1; 11, 15, 14 | 5.0; 13, 11, 8.5 | | |
 | 2, NVMe, 450,000/s | 23; 64, 74, 82 | | 19; 55, 66, 55 | 15; 51, 73, 76 | | |
 
-We took 0.6 ms. The price is CPU time that was idle: the six-core hosts used 8.3 cores instead of 4.5 (etcd/raft: 8.0), and the two-core hosts 4.2 instead of 3.7.
+With 0.4 ms, the price was CPU time that was idle: the six-core hosts used 8.3 cores instead of 4.5 (etcd/raft: 8.0), and the two-core hosts 4.2 instead of 3.7.
+
+With one synced write and overlapping writes, on a quiet VM, fixed intervals of 0.25 and 0.5 ms and the rule's 0.68 ms all had a p50 of 3.8 to 4.0 on the cloud volume,
+at 6.2, 5.7 and 5.3 cores. So we took 0.7 ms, and a lower bound of 0.4 ms.
+
+Mean times of a forwarded call in those runs, in ms, for two and for six cores: 0.33 and 0.16 until it is forwarded; 4.3 and 3.7 from there to its commit. Of that, one
+write takes 1.8, and a one-way message 0.25 and 0.19, of which the sender's goroutine waits for 0.08 and 0.06. Timers are 0.06 late.
 
 ## What failed
 
+- **The first version took the control lane's base round trip for the least one.** That follows the load within a few ticks, and its frames leave with the tick's work, so it was
+  1 ms on loopback, and the interval 1.8 ms instead of 0.7. It now uses the queue meter's floor.
 - **The count of calls in flight was really that of the calls since the previous frame.** A follower that sent each forward at once therefore always
   counted one, and never began to hold. The earlier rounds had hidden this. Forwards now count until they have an outcome.
 - At first the earlier rule bounded the interval on saturated hosts too. With a fast disk that is under 1 ms, and one-core hosts at 30,000/s were 96% busy.

@@ -40,9 +40,9 @@ type Load struct {
 
 const (
 	// minPacketInterval is the interval of a host with one spare core and the cheapest packets.
-	minPacketInterval = 600 * time.Microsecond
+	minPacketInterval = 700 * time.Microsecond
 	// spareInterval is the interval of a host with any number of spare cores. A shorter one has saved no latency.
-	spareInterval = 250 * time.Microsecond
+	spareInterval = 400 * time.Microsecond
 	// minSpareCores keeps the divisions finite.
 	minSpareCores = 0.05
 	// minHostInterval is the shortest interval that saves more than its timer costs.

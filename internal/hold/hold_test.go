@@ -41,7 +41,7 @@ func TestHostIntervalFollowsPacketCostAndSpareCores(t *testing.T) {
 		"queue in spite of idle cores": {Load{100, 2 * millisecond, millisecond, millisecond, time.Second}, 6, millisecond},
 		"many spare cores":             {Load{100, 2 * millisecond, 0, millisecond / 20, time.Second}, 30, spareInterval},
 		"short election timeout":       {Load{100, 2 * millisecond, 0, millisecond, millisecond}, 0, millisecond},
-		"too short for a timer":        {Load{2, 2 * millisecond, 0, millisecond / 20, time.Second}, 30, 0},
+		"too short for a timer":        {Load{2, millisecond / 10, 0, millisecond / 20, time.Second}, 30, 0},
 	} {
 		if actual := ComputeHostInterval(test.load, test.spareCores); actual != test.expected {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)

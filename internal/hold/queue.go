@@ -28,5 +28,8 @@ func (m *QueueMeter) Record(least, mean time.Duration) {
 // GetDelay returns the recent mean time by which a round trip exceeds the least.
 func (m *QueueMeter) GetDelay() time.Duration { return min(m.delay, maxFloorMultiple*m.floor) }
 
+// GetLeastRoundTrip returns the round trip without any queue. It follows a longer route only over many periods.
+func (m *QueueMeter) GetLeastRoundTrip() time.Duration { return m.floor }
+
 // IsCongested reports whether queueDelay shows that packets are expensive, even if it lengthens no interval yet.
 func IsCongested(queueDelay time.Duration) bool { return queueDelay > usualQueueDelay/2 }
