@@ -21,6 +21,23 @@ for an entry at 450,000/s, summed over five hosts, and nearly all of that was fi
 | One `Forward` message for all groups | It saves 30 bytes and one map lookup for each group, but loses the check of the lineage, and needs a gate for older hosts |
 | Keep deferred records on the fast path at a tick | The replica would not notice a lost batch. A busy group now leaves ten times a second, for one write |
 
+## Gain
+
+`bench/peers` on a quiet 32-core AMD EPYC VM, five hosts of two cores, three alternating runs of 2 s. The first pair ran on untouched memory.
+
+| Load | Loop ns for an entry, before | After | p99 in ms, before | After |
+|---|---|---|---|---|
+| 60,000/s, cloud | 18,550, 16,590, 16,500 | 15,420, 13,580, 13,270 | 9.0, 7.1, 7.1 | 9.8, 7.8, 8.0 |
+| 240,000/s, cloud | 7,290, 6,550, 6,440 | 6,140, 4,690, 5,220 | 17, 19, 15 | 18, 14, 14 |
+| 450,000/s, NVMe | 5,040, 4,980, 4,600 | 4,800, 3,650, 3,380 | 340, 43, 46 | 69, 34, 25 |
+| Tenfold, NVMe | 9,950, 5,390, 4,770 | 4,520, 3,870, 4,190 | 1,696, 40, 36 | 69, 71, 99 |
+
+The loop is a quarter cheaper, and the budget of 1,200 ns is missed. At 450,000/s the origin still takes 1,300 ns, because it keeps a queue and a window for each group, and
+touches each call three times. The followers take 650, the leader 800, and ticks and the step itself 600.
+
+Three smaller changes followed: a follower scans a record without filling an `Entry`, the apply item takes over the loop's reference to a call, and the order of forwards is checked
+without a map. With five hosts on one core, in virtual time, their gain together was within the noise.
+
 ## What failed
 
 - A pending membership change made its leader leave the fast path in the check that postponed it. The flush entered it again, and the step never ended.

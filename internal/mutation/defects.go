@@ -97,7 +97,7 @@ var protocolDefects = []defect{
 	},
 	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.window.Release(int(a.size))", "endAttempt(a)"},
 	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.mayHaveFenced &&", "if false &&"},
-	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForwards[source]", "false"},
+	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForward", "false"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},
 	{
 		"re-propose on truncation", "proposal/proposal.go",

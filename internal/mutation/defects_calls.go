@@ -2,7 +2,7 @@ package main
 
 var callDefects = []defect{
 	{"apply item has no reference", "proposal/tracker.go", "waiters[i].request.Retain()", ""},
-	{"bypassed item has no reference", "proposal/proposal.go", "latest.request.Retain()", ""},
+	{"bypassed item has no reference", "proposal/proposal.go", ".isWeak = true //", ".isWeak = false //"},
 	{"log shares a request's buffer", "proposal/proposal.go", "entry.Data = member.ShareData()", "_ = member"},
 	{"unapplied entry's buffer is reused", "raft/input.go", "r.log.reusableIndex = index, index", "r.log.reusableIndex = index, maxIndex"},
 	{"reused request keeps its result", "request/pool.go", "r.result, r.doneChannel, r.listener = Result{}, nil, nil", "r.doneChannel, r.listener = nil, nil"},

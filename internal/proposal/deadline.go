@@ -36,7 +36,7 @@ func (t *Tracker) ExpireRequests() {
 	filterPending(&t.proposals.urgent, enforceDeadline)
 	t.filterReadsAndOperations(enforceDeadline)
 	for _, committed := range t.proposals.committed.GetItems() {
-		enforceDeadline(committed.request)
+		committed.useRequest(func(call *request.Request) { enforceDeadline(call) })
 	}
 	t.proposals.delegatedEntries.Filter(func(entry *delegatedEntry) bool { return e.Now-entry.appendedAt < 2*e.ElectionTimeout })
 	// An attempt outlasts its call, because it is still queued somewhere and must keep its part of the window.

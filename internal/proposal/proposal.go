@@ -79,6 +79,19 @@ type committedProposal struct {
 	dispatch
 	committedAt time.Duration
 	term        uint64
+	// isWeak says that the loop holds no reference to the request, which may serve another call unless it has generation.
+	isWeak     bool
+	generation uint32
+}
+
+// useRequest calls use with the request of c, unless that has ended and been released by all its holders.
+func (c *committedProposal) useRequest(use func(*request.Request)) {
+	if !c.isWeak {
+		use(c.request)
+	} else if c.request.RetainIfGeneration(c.generation) {
+		use(c.request)
+		c.request.Release()
+	}
 }
 
 type indexWaiter struct {
@@ -301,14 +314,17 @@ type forwardSource struct {
 // recordForward reports whether the attempt id follows all that this host has received from its boot on the current
 // lane. No other is appended, which abortOvertaken relies on.
 func (h *Host) recordForward(id wire.AttemptID) (isInOrder bool) {
-	if h.lastForwards == nil {
-		h.lastForwards = make(map[forwardSource]uint64)
+	if source := (forwardSource{id.Boot, h.Environment.FrameLane}); source != h.source || h.lastForwards == nil {
+		if h.lastForwards == nil {
+			h.lastForwards = make(map[forwardSource]uint64)
+		}
+		h.lastForwards[h.source] = h.lastForward
+		h.source, h.lastForward = source, h.lastForwards[source]
 	}
-	source := forwardSource{id.Boot, h.Environment.FrameLane}
-	if id.Sequence <= h.lastForwards[source] {
+	if id.Sequence <= h.lastForward {
 		return false
 	}
-	h.lastForwards[source] = id.Sequence
+	h.lastForward = id.Sequence
 	return true
 }
 
@@ -374,7 +390,8 @@ func (t *Tracker) ResolveBypassed(items []task.ApplyItem, record *raft.BypassedR
 	for _, own := range record.OwnEntries {
 		if a := t.findAttempt(wire.AttemptID{Boot: t.host.Environment.Boot, Sequence: own.Sequence}); a != nil {
 			latest = t.commitAttempt(a, wire.Position{Index: own.Index, Term: record.Term})
-			latest.request.Retain()
+			committed := t.proposals.committed.GetItems()
+			committed[len(committed)-1].isWeak = true // the item takes over the loop's reference
 			items = append(items, task.ApplyItem{Entry: wire.Entry{Index: own.Index}, Request: latest.request})
 		}
 	}
@@ -395,7 +412,7 @@ func (t *Tracker) commitAttempt(a *attempt, position wire.Position) attempt {
 	}
 	p.committed.Push(committedProposal{
 		indexWaiter: indexWaiter{request: a.request, index: position.Index}, dispatch: a.dispatch, committedAt: now,
-		term: a.term,
+		term: a.term, generation: a.request.GetGeneration(),
 	})
 	t.endAttempt(a)
 	if a == &p.attempts.GetItems()[0] {

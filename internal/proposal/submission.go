@@ -78,7 +78,8 @@ func (t *Tracker) AbortRequests(cause error) {
 	t.proposals.delegatedEntries.Drop(t.proposals.delegatedEntries.GetLength())
 	t.proposals.committed.Filter(func(committed *committedProposal) bool {
 		t.proposals.window.Release(int(committed.size))
-		return abort(committed.request)
+		committed.useRequest(func(call *request.Request) { call.Abort(cause) })
+		return false
 	})
 }
 

@@ -32,7 +32,10 @@ type Host struct {
 
 	attemptCount uint64                   // numbers the proposal attempts, read requests and redundancy checks
 	lastForwards map[forwardSource]uint64 // see recordForward
-	entries      []wire.Entry             // scratch space
+	// lastForward replaces the element of lastForwards for source, that of the latest frame.
+	source      forwardSource
+	lastForward uint64
+	entries     []wire.Entry // scratch space
 }
 
 // Tracker holds the calls on one replica.
@@ -143,8 +146,8 @@ func (t *Tracker) releaseUpTo(applied uint64, isUpperBound bool) {
 	count := 0
 	for ; count < len(committed) && committed[count].index <= applied; count++ {
 		// The apply worker ends a request before it reports the index, unless a snapshot covered the entry.
-		if call := committed[count].request; committed[count].index <= t.group.RestoredIndex.Load() && !call.IsDone() {
-			call.Abort(request.ErrSkipped)
+		if committed[count].index <= t.group.RestoredIndex.Load() {
+			committed[count].useRequest(func(call *request.Request) { call.Abort(request.ErrSkipped) })
 		}
 	}
 	t.releaseApplied(count, isUpperBound)

@@ -130,7 +130,9 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	applied := p.committed.GetItems()[:count]
 	for i := range applied {
 		p.window.Release(int(applied[i].size))
-		applied[i].request.Release()
+		if !applied[i].isWeak {
+			applied[i].request.Release()
+		}
 	}
 	last := &applied[count-1]
 	sample := t.host.Monitor.GetSample()

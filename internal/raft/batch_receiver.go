@@ -70,7 +70,7 @@ type receivedBatch struct {
 	// data is empty if the host had no room to defer records.
 	data          []byte
 	records       []receivedRecord
-	ownEntries    []OwnEntry
+	ownEntries    []wire.OwnEntry
 	deferredCount int
 	early         earlyCommit
 	// dispatchedCount is the number of records that were passed to state machines. Those add to releasedCount.
@@ -96,9 +96,6 @@ type receivedRecord struct {
 	ownStart, ownEnd uint32
 }
 
-// OwnEntry is an entry that this host has forwarded. Sequence is that of its wire.AttemptID.
-type OwnEntry struct{ Index, Sequence uint64 }
-
 func (b *receivedBatch) isOwn() bool { return b.from == nil }
 
 func (r *receivedRecord) markCommitted() { r.commit = max(r.commit, commitKnown) }
@@ -119,14 +116,14 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 	d := &x.batchDecoder
 	for d.Reset(m.Records); d.Len() > 0; {
 		start := len(m.Records) - d.Len()
-		record := wire.DecodeRecord(d)
+		ownStart := len(b.ownEntries)
+		var record wire.RecordSummary
+		record, b.ownEntries = wire.ScanRecord(d, e.Boot, b.ownEntries)
 		if d.Err() != nil || !isValidRecord(&record) {
 			return false
 		}
-		first, ownStart := &record.Entries[0], len(b.ownEntries)
-		b.ownEntries = appendOwnEntries(b.ownEntries, record.Entries, e.Boot)
 		b.records = append(b.records, receivedRecord{
-			term: first.Term, first: first.Index, last: first.Index + uint64(len(record.Entries)) - 1,
+			term: record.Term, first: record.First, last: record.Last,
 			start: uint32(start), end: uint32(len(m.Records) - d.Len()), group: record.Group,
 			ownStart: uint32(ownStart), ownEnd: uint32(len(b.ownEntries)),
 		})
@@ -167,16 +164,14 @@ func (e *Environment) retainData(b *receivedBatch, data []byte) {
 	x.unwrittenBytes += len(data)
 }
 
-func isValidRecord(record *wire.Record) bool {
-	entries := record.Entries
-	return len(entries) > 0 && entries[0].Index > 1 && entries[0].Index < maxIndex && areStreamable(entries) &&
-		record.Commit <= entries[len(entries)-1].Index
+func isValidRecord(record *wire.RecordSummary) bool {
+	return record.First > 1 && record.First < maxIndex && record.Commit <= record.Last
 }
 
-func appendOwnEntries(own []OwnEntry, entries []wire.Entry, boot wire.BootID) []OwnEntry {
+func appendOwnEntries(own []wire.OwnEntry, entries []wire.Entry, boot wire.BootID) []wire.OwnEntry {
 	for i := range entries {
 		if entry := &entries[i]; entry.Origin.Boot == boot {
-			own = append(own, OwnEntry{Index: entry.Index, Sequence: entry.Origin.Sequence})
+			own = append(own, wire.OwnEntry{Index: entry.Index, Sequence: entry.Origin.Sequence})
 		}
 	}
 	return own

@@ -49,7 +49,7 @@ type BypassedRecord struct {
 	Slot int
 	Term uint64
 	// OwnEntries is valid only during the call of Environment.ApplyRecord.
-	OwnEntries []OwnEntry
+	OwnEntries []wire.OwnEntry
 	// Encoding is that of a wire.Record. It is valid until any goroutine adds one to ReleasedCount.
 	Encoding      []byte
 	ReleasedCount *atomic.Int32

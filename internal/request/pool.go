@@ -38,7 +38,8 @@ const maxRefillBufferBytes = 4 << 10
 // reuseState is apart from Request, so that a future does not pay for it.
 type reuseState struct {
 	referenceCount atomic.Int32
-	buffer         []byte // the array for the next CopyData
+	generation     atomic.Uint32 // counts the reuses
+	buffer         []byte        // the array for the next CopyData
 }
 
 func newPooledRequest() *Request {
@@ -74,6 +75,32 @@ func (r *Request) Retain() {
 	}
 }
 
+// GetGeneration returns the argument for a later RetainIfGeneration. The caller must hold a reference.
+func (r *Request) GetGeneration() uint32 {
+	if r.reuse == nil {
+		return 0
+	}
+	return r.reuse.generation.Load()
+}
+
+// RetainIfGeneration is Retain for a caller that holds no reference. It reports false instead if the call of generation
+// has been released.
+func (r *Request) RetainIfGeneration(generation uint32) bool {
+	if r.reuse == nil {
+		return true
+	}
+	for count := r.reuse.referenceCount.Load(); count > 0; count = r.reuse.referenceCount.Load() {
+		if r.reuse.referenceCount.CompareAndSwap(count, count+1) {
+			isSameCall := r.reuse.generation.Load() == generation
+			if !isSameCall {
+				r.Release()
+			}
+			return isSameCall
+		}
+	}
+	return false
+}
+
 // Release drops a reference. The caller's is released only once r is done. After the last one, r is reused.
 func (r *Request) Release() {
 	if r.reuse == nil {
@@ -83,6 +110,7 @@ func (r *Request) Release() {
 	case count < 0:
 		panic("request: Release without a reference")
 	case count == 0:
+		r.reuse.generation.Add(1)
 		r.reset()
 		pool.Put(r)
 	}

@@ -26,7 +26,9 @@ func TestRequestIsResetOnlyByItsLastRelease(t *testing.T) {
 		t.Fatalf("the result is %+v while a reference remains", *r.GetResult())
 	}
 	r.Release()
-	if expected := newPooledRequest(); !reflect.DeepEqual(r, expected) {
+	expected := newPooledRequest()
+	expected.reuse.generation.Store(r.GetGeneration())
+	if !reflect.DeepEqual(r, expected) {
 		t.Errorf("the released request is %+v, expected %+v", r, expected)
 	}
 }
@@ -70,5 +72,22 @@ func TestStaleSlotGivesNoReference(t *testing.T) {
 	r.PublishUntilDone(&slot)
 	if r.RetainIfPublished(&staleSlot) || !r.RetainIfPublished(&slot) || r.reuse.referenceCount.Load() != 1 {
 		t.Errorf("the request has %d references, expected only one from its current slot", r.reuse.referenceCount.Load())
+	}
+}
+
+func TestRetainIfGenerationFailsOnceTheCallIsReleased(t *testing.T) {
+	call := Acquire()
+	generation := call.GetGeneration()
+	if !call.RetainIfGeneration(generation) {
+		t.Fatal("a call in progress was not retained")
+	}
+	call.Release()
+	call.Release()
+	if call.RetainIfGeneration(generation) {
+		t.Fatal("a released request was retained")
+	}
+	call.reuse.referenceCount.Store(1) // as by the next Acquire
+	if call.RetainIfGeneration(generation) || call.reuse.referenceCount.Load() != 1 {
+		t.Fatalf("the next call was retained, or has %d references", call.reuse.referenceCount.Load())
 	}
 }
