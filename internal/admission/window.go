@@ -10,8 +10,9 @@ const (
 	initialWindowBytes = 4 << 10
 	// unqueuedBytes in flight on a host take a few packets and one write, so they do not cause their commit latency.
 	unqueuedBytes = 32 << 10
-	// maxGain bounds the growth of a window in one round trip.
-	maxGain = 64
+	// maxGain bounds the growth of a window in one round trip, and maxGainAtCapacity does so after a backlog has filled
+	// the queues.
+	maxGain, maxGainAtCapacity = 64, 2
 	// The queueing delay that a window aims for, and the duration from which a backlog is no longer taken for a burst,
 	// are these fractions of the election timeout.
 	queueingDelayDivisor = 16
@@ -64,10 +65,8 @@ type Window struct {
 	// hasFoundCapacity says that a completion of the current backlog has exceeded the target latency.
 	hasFoundCapacity bool
 	logShare         logShare
-	// queueFactor is the number of windows that may wait during an overload.
-	queueFactor float64
-	// shrunkAt is the last time at which a commit took longer than logShare allows.
-	shrunkAt time.Duration
+	// queueBytes, if it exceeds the limit, is the size of the proposals that may wait during an overload.
+	queueBytes int
 }
 
 // Completion describes the latest proposal that has been applied.
@@ -148,7 +147,10 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	if c.IsUpperBound { // the limit stays as it is, as far as any ApplyLatency up to the bound would allow
 		gain = max(gain, min(float64(w.getLimit())/usedBytes, w.computeGain(target, c.CommitLatency, 0)))
 	}
-	gain = w.limitGainByShare(now, electionTimeout, &c, gain)
+	if w.hasFoundCapacity {
+		// Acknowledgements can arrive in bursts. A proposal that is dispatched within one seems to pass a full window at once.
+		gain = min(gain, maxGainAtCapacity)
+	}
 	limit := int(usedBytes * min(gain, maxGain))
 	if gain >= 1 || c.IsUpperBound {
 		limit = max(limit, min(w.getLimit(), initialWindowBytes))
@@ -158,6 +160,7 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 		w.extraBytes = limit - initialWindowBytes
 		w.limitSetAt = now
 	}
+	w.extraBytes = w.limitByShare(now, electionTimeout, &c, w.getLimit()) - initialWindowBytes
 	w.measuredBytes = int(c.Usage.WindowBytes)
 	hostGain := w.computeGain(newTarget(electionTimeout, &c, 1), c.CommitLatency, 0)
 	w.hostLimitBytes = float64(c.Usage.HostBytes) * hostGain
@@ -241,7 +244,7 @@ func (w *Window) GetQuotaLimit() int {
 	if w.completedAt >= w.overloadedUntil {
 		return 0
 	}
-	return max(w.usedBytes, w.getLimit()) + int(max(w.queueFactor, 1)*float64(w.getLimit())) + 1
+	return max(w.usedBytes, w.getLimit()) + max(w.getLimit(), w.queueBytes) + 1
 }
 
 // GetExpectedLatency returns the time that a proposal of a backlog needs from its dispatch on. It is zero if there is

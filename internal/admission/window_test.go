@@ -150,3 +150,15 @@ func TestTargetLatencyFollowsTheLinksAndNotTheQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestOneQuickCommitDoesNotOpenAWindowThatHasFoundItsCapacity(t *testing.T) {
+	const usedBytes = 1 << 20
+	w := Window{Host: &HostLoad{}}
+	for i, latency := range []time.Duration{70 * time.Millisecond, 70 * time.Millisecond, 3 * time.Millisecond} {
+		w.Complete(time.Hour+time.Duration(i)*100*time.Millisecond, time.Second,
+			Completion{Usage: Usage{usedBytes, usedBytes}, CommitLatency: latency, HasBacklog: true})
+	}
+	if w.getLimit() > 2*usedBytes {
+		t.Errorf("the limit is %d, expected at most %d", w.getLimit(), 2*usedBytes)
+	}
+}
