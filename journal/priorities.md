@@ -17,5 +17,5 @@ Three cases, each with 300 groups on one-core hosts that the load generator shar
 - A limit counts only the calls that it has admitted. Otherwise the backlog of the onset leaves no room for anyone. It also
   means that a host without overload keeps no counter for any caller.
 - `Intake` limits all waiting proposals of a busy host, not only those before the loop.
-- A window that causes most of its host's log aims for ET/160 before the commit. The log has every origin's entries, so
+- A window that causes most of its host's log aims for ET/128 before the commit. The log has every origin's entries, so
   this also protects the leader from forwarded calls, with no change to the protocol.

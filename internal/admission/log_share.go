@@ -9,7 +9,7 @@ import (
 const (
 	// A window that causes more than ordinaryShare of its host's log aims for a shorter queue, down to minWeight times
 	// the usual one.
-	ordinaryShare, minWeight = 1.0 / 4, 1.0 / 10
+	ordinaryShare, minWeight = 1.0 / 4, 1.0 / 8
 	// maxOriginCount bounds the multiple of a window's own bytes for which it answers, when other hosts propose in its
 	// group too. A host with few proposals is thus not limited for the flood of another.
 	maxOriginCount = 8
@@ -63,8 +63,8 @@ func (w *Window) limitByShare(now, electionTimeout time.Duration, c *Completion,
 	if weight == 1 || !c.HasOtherGroups || s.leastLatency > usualDelay/2 {
 		return limitBytes
 	}
-	// A proposal that just misses a write takes twice the least latency, without any queue.
-	target := s.leastLatency + max(time.Duration(weight*float64(usualDelay)), s.leastLatency)
+	// A proposal that just misses a write takes over twice the least latency, without any queue.
+	target := s.leastLatency + max(time.Duration(weight*float64(usualDelay)), s.leastLatency*3/2)
 	bytesPerNanosecond := s.takenBytes / float64(electionTimeout/shareDurationDivisor)
 	s.limitBytes = max(int(bytesPerNanosecond*float64(target)), floorBytes)
 	w.queueBytes = int(bytesPerNanosecond * float64(usualDelay))
