@@ -16,6 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 func expectSyncedIndex(t *testing.T, memory *pebblevfs.MemFS, store *pebblestore.Store, expected uint64) {
@@ -119,4 +120,18 @@ func TestFailingFlushEndsTheProcessIfACallWaits(t *testing.T) {
 	}
 	require.NoError(t, store.StoreLabel("label"))
 	_, _ = store.SyncState()
+}
+
+// The label would stand in for a tag that is not durable yet, and the group would wait for its flush.
+func TestFirstCommandOfAGroupChangesNoLabel(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[*pebblestore.Store]{
+			Seed: 1, NewDatabaseDisk: func() termrafttest.DatabaseDisk[*pebblestore.Store] { return pebbleDisk{pebblevfs.NewCrashableMem()} },
+		})
+		cluster.Propose(1, []byte("first"))
+		time.Sleep(10 * time.Second)
+		if label, err := cluster.GetStateMachine(1, 1).LoadLabel(); err != nil || strings.Contains(label, ", tag ") {
+			t.Errorf("the label is %q with error %v, expected one without a tag", label, err)
+		}
+	})
 }

@@ -34,7 +34,7 @@ func (m *Machine) loadTag(work *task.LoadDatabase, appliedIndex uint64, stored l
 		return nil
 	}
 	tag, err := guard.CallForValue(m.Tagger.LoadHistoryTag)
-	if err == nil && tag != "" {
+	if m.hasInitialTag = err == nil && tag != ""; m.hasInitialTag {
 		work.TaggedIndex, work.StoresTags = appliedIndex, true
 		work.Tag, err = decodeTag(tag)
 	} else if err == nil && appliedIndex <= stored.taggedIndex {
@@ -66,17 +66,19 @@ func (m *Machine) tagDatabase(work *task.TagDatabase) {
 	case !work.StoresTags && m.commandIndex > work.InitialIndex:
 		m.halt(fmt.Errorf("HistoryTagger.LoadHistoryTag returns no tag after entry %d; store the tag with the applied index", m.commandIndex))
 		m.Sink.PostCompletion(work) // so that the corrected program may resume the database
-	case m.makeTagDurable(work.StoresTags) == nil:
+	case m.makeTagDurable(work) == nil:
 		work.IsTagged = true
 		m.Sink.PostCompletion(work)
 	}
 }
 
-// makeTagDurable puts the current tag into the label, unless the database has synced its own. A database stores a tag only
-// with an entry, and an idle group may never get one. It halts the machine after an error.
-func (m *Machine) makeTagDurable(storesTags bool) error {
-	if storesTags {
-		if durableIndex, err := m.syncDatabase(); err != nil || durableIndex >= m.commandIndex {
+// makeTagDurable puts the current tag into the label, unless every state that a power loss can leave is empty or has its own.
+// A database stores a tag only with an entry, and an idle group may never get one. It halts the machine after an error.
+func (m *Machine) makeTagDurable(work *task.TagDatabase) error {
+	if work.StoresTags {
+		durableIndex, err := m.syncDatabase()
+		isInitialStateKnown := work.InitialIndex == 0 || m.hasInitialTag
+		if err != nil || durableIndex >= min(m.commandIndex, work.InitialIndex+1) || durableIndex == work.InitialIndex && isInitialStateKnown {
 			return err
 		}
 	}
@@ -87,6 +89,14 @@ func (m *Machine) makeTagDurable(storesTags bool) error {
 	}
 	stored.tag, stored.taggedIndex = encodeTag(m.termStart), m.Group.AppliedIndex.Load()
 	return m.writeLabel(stored)
+}
+
+// checkRestoredTag leaves an error to tagDatabase.
+func (m *Machine) checkRestoredTag() {
+	if m.Tagger != nil {
+		tag, err := guard.CallForValue(m.Tagger.LoadHistoryTag)
+		m.hasInitialTag = err == nil && tag != ""
+	}
 }
 
 func (m *Machine) setTag(start wire.TermStart) error {

@@ -81,6 +81,8 @@ type Machine struct {
 	// termStart is the Tagger's current tag, and loadedTerm the term of the one that it had at the start.
 	termStart  wire.TermStart
 	loadedTerm uint64
+	// hasInitialTag says that the database had a tag at its load or its last restore.
+	hasInitialTag bool
 }
 
 // SetValueCache limits the values that the sessions keep. Call it before the first Run.

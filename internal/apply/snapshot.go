@@ -153,6 +153,7 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 		_, err = m.syncDatabase()
 	}
 	if err == nil {
+		m.checkRestoredTag()
 		err = m.storeLabel(work.Snapshot.Membership.Lineage)
 	}
 	return err
