@@ -42,10 +42,13 @@ got none back.
 The tests of round trips and of freezes remain. They find a distant host and an idle one that freezes, which the new measurements do not.
 In-process callers on the host with the slow `Apply` still fail, since their results come from that replica.
 
-## Two corrections
+## Corrections
 
 - In another run with the quota of 0.4 cores, the host got groups back after 7 s and lost them 3 s later. The wait does depend on what a host
   leads: without its groups it needs less CPU time. A late host now stays `Recovering` while its wait exceeds twice the median peer's, and that
   by 1 ms. If its work as a follower fits the quota, nothing shows the limit, and only the doubling penalty bounds its returns.
 - A peer without a run in its period reported an `Apply` time of zero, so a host that replayed its log beside idle, equal peers was slow. A
   peer now repeats its last measurement, and does not count before its first.
+- Once a host needed only half a core, that quota went unnoticed in two runs of three, at a p99 of 40 to 50 ms against a calm 13 to 20: a pause
+  of 25 ms in each period adds 3 ms to the mean wait. Half of the period's longest pause now counts too. The host then handed over in three runs
+  of three, and got no group back, at a p99 of 12 to 19 ms. Five equal quotas in different phases caused no election.

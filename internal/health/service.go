@@ -41,7 +41,9 @@ func (m *Monitor) compareService(s *Sample, links []*Link) {
 	wait := m.computeMedian(links, func(l *Link) time.Duration { return l.frameWaits.endPeriod() })
 	// Work that arrives at a random time meets a late step with a probability of its share of the period, and waits for half.
 	wait = max(wait, time.Duration(m.squaredLateness/2/float64(s.Elapsed+1)))
-	m.squaredLateness = 0
+	// A pause of 25 ms in every period triples the tail of the latency, but adds only 3 ms to the mean.
+	s.PauseWait = m.periodLateness / 2
+	m.squaredLateness, m.periodLateness = 0, 0
 	// A period with few frames can miss every pause. The bound keeps one long pause from counting in many periods.
 	s.FrameWait.Own = max(wait, min(m.sample.FrameWait.Own, maxCarriedWait)*2/3)
 	s.ApplyTime.Own = m.applyTimes.Median

@@ -110,12 +110,16 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	if now < s.getPenaltyEnd() && computeExcess(sample.RoundTrip+sample.WriteTime, delay.Peer, noise) > 0 {
 		s.unstableUntil = now + minPenalty
 	}
+	// These tests judge the previous period.
+	judgedRoundTrip := health.Comparison{Own: s.roundTripTest.previous.Own, Peer: roundTrip.Peer}
+	judgedDelay := health.Comparison{Own: s.delayTest.previous.Own, Peer: delay.Peer}
 	isDistant := s.roundTripTest.addPeriod(roundTrip, sample.PeerJitter/2, sample.Elapsed)
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
 	// A wait that comes with the host's groups would follow them. The balancer moves the others away instead.
 	wait, hasUsualLoad := sample.FrameWait, s.Load <= 2*sample.PeerLoad+IdleWeight
+	wait.Own = max(wait.Own, sample.PauseWait)
 	isWaitExcessive := wait.Count > 0 && hasUsualLoad && computeExcess(wait.Own, wait.Peer, 0) > 0
 	isLate := s.frameWaitTest.addPeriod(isWaitExcessive, sample.Elapsed)
 	s.residualWaitTest.addPeriod(wait.Count > 0 && wait.Own > wait.Peer+max(wait.Peer, minResidualWait), sample.Elapsed)
@@ -130,8 +134,12 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 		s.slowness = Slowness{"applying an entry takes", apply}
 	case isLate:
 		s.slowness = Slowness{"a frame waits for the event loop for", wait}
-	case isDistant || isDelayed || isFreezingAlone:
-		s.slowness = Slowness{"a round trip and a log write take", delay}
+	case isDistant:
+		s.slowness = Slowness{"the shortest round trip takes", judgedRoundTrip}
+	case isDelayed:
+		s.slowness = Slowness{"a round trip and a log write take", judgedDelay}
+	case isFreezingAlone:
+		s.slowness = Slowness{"a frame waits for the event loop for", wait}
 	default:
 		return
 	}

@@ -56,3 +56,28 @@ func TestLateHostRecoversOnlyWithItsResidualWait(t *testing.T) {
 		}
 	}
 }
+
+func TestShortPauseMakesAHostSlowOnlyIfItRecursAndItsPeersHaveNone(t *testing.T) {
+	const pause = 25 * time.Millisecond
+	for _, test := range []struct {
+		periodsPerPause int
+		peerPause       time.Duration
+		expected        wire.Priority
+	}{{1, 0, wire.PrioritySlow}, {3, 0, wire.PriorityNormal}, {1, pause, wire.PriorityNormal}} {
+		own, peer := health.NewMonitor(0, time.Second), health.NewMonitor(0, time.Second)
+		links, tracker := []*health.Link{{}}, PriorityTracker{ElectionTimeout: time.Second}
+		var now time.Duration
+		for period := range 20 {
+			now += samplePeriod
+			peer.RecordStep(now, now-test.peerPause)
+			links[0].Service = peer.TakeSample(now, 0, 0, nil).Service
+			if period%test.periodsPerPause == 0 {
+				own.RecordStep(now, now-pause)
+			}
+			tracker.Update(now, own.TakeSample(now, 0, 0, links))
+		}
+		if priority, reason := tracker.GetPriority(now); priority != test.expected {
+			t.Errorf("%+v: the priority is %d, because %s", test, priority, reason)
+		}
+	}
+}
