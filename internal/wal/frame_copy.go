@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ const (
 	maxCopyBytes = 1 << 20
 )
 
-// getCopySeed stands for the file number in the header checksums of copies. Unless copySeed preserves them, they become
+// getCopySeed stands for the file number in the header checksums of copies. Without a copySeed, they become
 // invalid together with the seals, because they may be from a later state of the log. It never returns zero.
 func (m *metadata) getCopySeed() uint32 { return cmp.Or(m.copySeed, m.computeSealSeed(), 1) }
 
@@ -59,6 +60,19 @@ func RunOnTwoGoroutines(first, second func()) {
 func runSequentially(first, second func()) {
 	first()
 	second()
+}
+
+// renewSeed gives the copies and seals of this run a seed of their own, once the progress marker covers the last frame. A
+// restore that leaves their files in place then invalidates them, even if it changes no file's identity.
+func (l *Log) renewSeed(random *rand.Rand) error {
+	l.metadata.copySeed = random.Uint32() | 1
+	err := l.updateMetadata(nil)
+	if !reserve.IsVolumeFull(err) {
+		return err
+	}
+	stored, err := l.directory.readMetadata() // it has either seed
+	l.metadata.copySeed = stored.copySeed
+	return cmp.Or(err, l.directory.syncEntries())
 }
 
 // openCopyFile reuses the file of the previous run, once the progress marker covers the last frame.

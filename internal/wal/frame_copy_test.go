@@ -7,7 +7,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -311,8 +310,8 @@ func TestCopiesFromBeforeARestoreAreNoLoss(t *testing.T) {
 			backup := readFiles(t, memory, testDirectory)
 			delete(backup, copyPath)
 			delete(backup, sealPath)
-			for range 2 {
-				log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
+			for round := range uint64(2) {
+				log, _ = openTestLog(t, newTestOptions(memory, newRandom(2+round)))
 				require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
 				for path, content := range backup {
 					overwriteFile(t, memory, path, content)
@@ -325,39 +324,36 @@ func TestCopiesFromBeforeARestoreAreNoLoss(t *testing.T) {
 }
 
 func TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities(t *testing.T) {
-	knownissue.ExpectFailure(t, "Loss is 2, expected LossNone", func(t *testing.T) {
-		memory := newTestMemory()
-		filesystem := identityFS{FS: memory, mapping: func(vfs.Identity) vfs.Identity { return vfs.Identity{} }}
-		log, _ := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
-		require.NoError(t, writeBusyEntry(log, 1), log.Close())
-		backup := readFiles(t, memory, testDirectory)
-		delete(backup, copyPath)
-		for range 2 {
-			log, _ = openTestLog(t, newTestOptions(filesystem, newRandom(1)))
-			require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
-			for path, content := range backup {
-				overwriteFile(t, memory, path, content)
-			}
-			filesystem.requireLoss(t, wire.LossCopied)
-			require.NoError(t, Adopt(filesystem, testDirectory))
-			requireEntriesWithoutLoss(t, identityFS{FS: memory.Clone(), mapping: filesystem.mapping}, 1)
-		}
-	})
-}
-
-func TestCopiesFromBeforeARestoreAreNoLossWithoutTheLaterMarker(t *testing.T) {
-	knownissue.ExpectFailure(t, "Loss is 2, expected LossNone", func(t *testing.T) {
-		memory, log := openLogWithTwoEntries(t, writeBusyEntry)
-		require.NoError(t, log.Close(), Adopt(memory, testDirectory)) // Adopt stores a copySeed
-		backup := readFiles(t, memory, testDirectory)
-		delete(backup, copyPath)
-		log, _ = openTestLog(t, newTestOptions(memory, newRandom(1)))
-		require.NoError(t, writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
-		require.NoError(t, memory.Remove(log.directory.joinPath(log.marker.formatName())))
+	memory := newTestMemory()
+	filesystem := identityFS{FS: memory, mapping: func(vfs.Identity) vfs.Identity { return vfs.Identity{} }}
+	log, _ := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
+	require.NoError(t, writeBusyEntry(log, 1), log.Close())
+	backup := readFiles(t, memory, testDirectory)
+	delete(backup, copyPath)
+	delete(backup, log.directory.joinPath(sealName))
+	for round := range uint64(2) {
+		log, _ = openTestLog(t, newTestOptions(filesystem, newRandom(2+round)))
+		require.NoError(t, writeBusyEntry(log, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
 		for path, content := range backup {
 			overwriteFile(t, memory, path, content)
 		}
-		require.NoError(t, Adopt(memory, testDirectory))
-		requireEntriesWithoutLoss(t, memory, 2)
-	})
+		filesystem.requireLoss(t, wire.LossCopied)
+		require.NoError(t, Adopt(filesystem, testDirectory))
+		requireEntriesWithoutLoss(t, identityFS{FS: memory.Clone(), mapping: filesystem.mapping}, 1)
+	}
+}
+
+func TestCopiesFromBeforeARestoreAreNoLossWithoutTheLaterMarker(t *testing.T) {
+	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+	require.NoError(t, log.Close(), Adopt(memory, testDirectory)) // Adopt stores a copySeed
+	backup := readFiles(t, memory, testDirectory)
+	delete(backup, copyPath)
+	log, _ = openTestLog(t, newTestOptions(memory, newRandom(2)))
+	require.NoError(t, writeBusyEntry(log, 3), writeBusyEntry(log, 4), log.Close())
+	require.NoError(t, memory.Remove(log.directory.joinPath(log.marker.formatName())))
+	for path, content := range backup {
+		overwriteFile(t, memory, path, content)
+	}
+	require.NoError(t, Adopt(memory, testDirectory))
+	requireEntriesWithoutLoss(t, memory, 2)
 }

@@ -74,9 +74,7 @@ func checkOpenRestoresAFrameOnAFullVolume(t *testing.T) {
 }
 
 func TestOpenRewritesTheLastFrameWithADepletedReserve(t *testing.T) {
-	knownissue.ExpectFailure(t, "segment-00000002: no space left on device", func(t *testing.T) {
-		memory, _ := openLogOnFullVolume(t, 200<<10)
-		memory.Crash(nil)
-		requireThreeEntries(t, memory)
-	})
+	memory, _ := openLogOnFullVolume(t, 200<<10)
+	memory.Crash(nil)
+	requireThreeEntries(t, memory)
 }

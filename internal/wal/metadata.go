@@ -31,8 +31,8 @@ type metadata struct {
 	markerIdentity vfs.Identity
 	markerTime     int64
 	files          []fileRecord
-	// copySeed, if not zero, keeps the frames' copies valid although lossCount or markerIdentity has changed. A release
-	// without copies drops it.
+	// copySeed, if not zero, is the last run's seed. It keeps the frames' copies valid although lossCount or markerIdentity
+	// has changed. A release without copies drops it.
 	copySeed uint32
 	// hasLostRecord is encoded as one more loss, which no frame of this run acknowledges.
 	hasLostRecord bool

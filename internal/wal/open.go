@@ -154,6 +154,9 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		err = l.advanceMarker()
 	}
 	if err == nil {
+		err = l.renewSeed(options.Random)
+	}
+	if err == nil {
 		l.openSealFile()
 		l.openCopyFile()
 	}
@@ -269,11 +272,13 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 	for i := range frames {
 		neededBytes += frames[i].countFrameBytes()
 	}
-	if neededBytes <= minSegmentBytes {
+	space, err := vfs.MeasureSpace(l.directory.fs, l.directory.path)
+	if err != nil || space.FreeBytes >= neededBytes {
 		return false
 	}
-	space, err := vfs.MeasureSpace(l.directory.fs, l.directory.path)
-	return err == nil && space.FreeBytes < neededBytes
+	// A write leaves its own size in the reserve, and the new segment's file takes some space too.
+	reserveBytes, err := l.reserve.GetSize()
+	return neededBytes > minSegmentBytes || err == nil && space.FreeBytes+reserveBytes < 2*(neededBytes+l.blockBytes)
 }
 
 // rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.

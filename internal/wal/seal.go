@@ -27,6 +27,9 @@ func (m *metadata) computeSealSeed() uint32 {
 	return wire.UpdateChecksum(m.lossCount, appendIdentity(wire.AppendFixed64(nil, m.logID), m.markerIdentity))
 }
 
+// computeRunSealSeed is the seed of the seals that a run writes. Those of 91aca88 have computeSealSeed.
+func (m *metadata) computeRunSealSeed() uint32 { return m.computeSealSeed() ^ m.copySeed }
+
 // sealWriter is the state of the seal file. writeMutex guards it.
 type sealWriter struct {
 	file   vfs.File // nil if the file must be replaced
@@ -51,11 +54,13 @@ func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 	if vfs.IsDataLoss(err) {
 		err = nil
 	}
-	seed := r.metadata.computeSealSeed()
 	for offset := 0; offset+sealBytes <= len(content); offset += sealSlotBytes {
 		d := wire.NewDecoder(content[offset:])
 		next := progressMarker{frameNumber: d.ReadFixed64(), segmentNumber: d.ReadFixed64()}
-		if d.ReadFixed32() == wire.UpdateChecksum(seed, content[offset:][:sealBodyBytes]) && next.frameNumber > sealed.frameNumber {
+		checksum, body := d.ReadFixed32(), content[offset:][:sealBodyBytes]
+		isValid := checksum == wire.UpdateChecksum(r.metadata.computeRunSealSeed(), body) ||
+			checksum == wire.UpdateChecksum(r.metadata.computeSealSeed(), body)
+		if isValid && next.frameNumber > sealed.frameNumber {
 			sealed = next
 		}
 	}
@@ -81,7 +86,7 @@ func (r *recovery) moveSealToMarker() error {
 // openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.
 func (l *Log) openSealFile() {
 	s := &l.seals
-	s.seed, s.nextSlot = l.metadata.computeSealSeed(), int64(l.lastFrame.number+1)%sealSlotCount
+	s.seed, s.nextSlot = l.metadata.computeRunSealSeed(), int64(l.lastFrame.number+1)%sealSlotCount
 	if file, err := l.directory.fs.Open(l.directory.joinPath(sealName)); err == nil {
 		s.file = file
 	}

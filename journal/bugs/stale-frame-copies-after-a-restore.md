@@ -9,8 +9,8 @@
 - **Test.** `TestCopiesFromBeforeARestoreAreNoLoss`.
 - **Cost.** Four bytes of metadata. Like the seals, the copies are unusable after an `adopt` by an earlier release, and without valid metadata,
   which is reported as damage anyway.
-- **Limit.** On a filesystem without file identities, the seed can still recur, as that of the seals can. No fix was tried, and
-  `TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities` is expected to fail.
+- **Second fix.** Without file identities, or without the later marker, the seed could still recur. Each start now draws a seed for its copies and
+  seals, and stores it in the metadata, which costs two syncs. `TestCopiesFromBeforeARestoreAreNoLossWithoutFileIdentities` and `...WithoutTheLaterMarker` test that.
 
 | Option | Result |
 |---|---|
