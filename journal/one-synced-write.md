@@ -33,7 +33,8 @@ An origin counted only followers. With three voters that can never be a fast quo
   184 of 196 writes were sealed.
 - That an empty frame with a copy is as good a late seal as any. A bare majority's entry was then no longer in the last frame, so damage
   to it was reported and not repaired, and `TestOneOfThreeVotersRestoresItsDamagedLastFrameAfterAPowerLoss` failed. A host with nothing else
-  to write now copies its last frame, which also saves a write.
+  to write now copies its last frame, which also saves a write. That still failed 1 of 20 runs, in which the catalog wrote a frame in the same
+  millisecond. So a copy also includes an unsealed predecessor, and recovery takes copies for a gap before valid frames.
 - That the timeout can follow the leader's own writes. With three voters, a leader with a slow disk would wait for that disk.
 
 ## Tests

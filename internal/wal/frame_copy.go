@@ -39,6 +39,8 @@ type copyWriter struct {
 	fileBytes int64
 	lastCopy  byteRange // of the last sealed frame; empty if a durable seal or the progress marker covers that
 	buffer    []byte
+	// predecessor, unless its number is zero, is an unsealed frame that starts buffer, and joins the next copy.
+	predecessor frameHeader
 	// CheckDirectory sets needsNewFile if the file is missing, or if hasCreationFailed.
 	needsNewFile, hasCreationFailed atomic.Bool
 }
@@ -46,7 +48,8 @@ type copyWriter struct {
 // copyResult is the outcome of copying a frame. Without an error, an empty range means that no copy was made.
 type copyResult struct {
 	byteRange
-	err error
+	frameStart int64 // after the predecessor's copy
+	err        error
 }
 
 // RunOnTwoGoroutines is the Options.RunConcurrently of a real host.
@@ -128,6 +131,14 @@ func (l *Log) writeWithCopy(written *writtenFrame) (err error) {
 	return err
 }
 
+// retainPredecessor precedes the encoding of a sealed frame. A commit may wait for its seal because of the last frame, which is
+// then as repairable as if it had been sealed itself.
+func (l *Log) retainPredecessor() {
+	if s, c := &l.seals, &l.copies; s.isLastFrameUnsealed && s.isLastFrameBuffered && len(l.frameBuffer) > 0 && len(l.frameBuffer) < maxCopyBytes {
+		c.predecessor, c.buffer = l.lastFrame, append(resetBuffer(c.buffer), l.frameBuffer...)
+	}
+}
+
 // copyFrame makes a copy of l.frameBuffer durable, without overwriting that of the last sealed frame. The file stays below
 // three times the largest copy, and shrinks when the log is quiet or space is scarce.
 func (l *Log) copyFrame(header *frameHeader) copyResult {
@@ -139,9 +150,13 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	if c.handle == nil || c.needsNewFile.Load() || l.deferMetadata || frameBytes > limitBytes {
 		return copyResult{}
 	}
-	target := byteRange{0, frameBytes}
+	var precedingBytes int64
+	if c.predecessor.number != 0 && c.predecessor.countFrameBytes()+frameBytes <= limitBytes {
+		precedingBytes = c.predecessor.countFrameBytes()
+	}
+	target := byteRange{0, precedingBytes + frameBytes}
 	if target.end > c.lastCopy.start {
-		target = byteRange{c.lastCopy.end, c.lastCopy.end + frameBytes}
+		target = byteRange{c.lastCopy.end, c.lastCopy.end + target.end}
 	}
 	l.mutex.Lock()
 	isQuiet, isScarce := l.reclamation.isQuiet, l.reclamation.volume.IsScarce
@@ -152,11 +167,14 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	}
 	var err error
 	if (isQuiet || isScarce) && c.fileBytes > keptBytes && max(target.end, c.lastCopy.end) <= keptBytes {
-		c.fileBytes, c.buffer, err = keptBytes, nil, c.handle.truncateAndSync(keptBytes)
+		c.fileBytes, c.buffer, err = keptBytes, slices.Clone(c.buffer[:precedingBytes]), c.handle.truncateAndSync(keptBytes)
 	}
 	if err == nil {
-		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(resetBuffer(c.buffer), l.frameBuffer...)
-		header.encodeInto(c.buffer, uint64(c.seed), target.start)
+		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(c.buffer[:precedingBytes], l.frameBuffer...)
+		if precedingBytes > 0 {
+			c.predecessor.encodeInto(c.buffer, uint64(c.seed), target.start)
+		}
+		header.encodeInto(c.buffer[precedingBytes:], uint64(c.seed), target.start+precedingBytes)
 		err = c.handle.writeAndSync(c.buffer, target.start)
 	}
 	if reserve.IsVolumeFull(err) || errors.Is(err, syscall.EMFILE) { // the seal needs neither space nor a descriptor
@@ -165,7 +183,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	if err != nil {
 		c.needsNewFile.Store(true)
 	}
-	return copyResult{byteRange: target, err: err}
+	return copyResult{byteRange: target, frameStart: target.start + precedingBytes, err: err}
 }
 
 // canReplace reports whether h is the successor of last, or a later write under the same frame number.
@@ -244,6 +262,12 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 		}
 	}
 	chain := selectCopyChain(copies, last)
+	// The copies may also replace invalid frames, together with all valid ones that follow those.
+	if longer := selectCopyChain(copies, r.frameBeforeGap); r.frameBeforeGap.number > 0 && len(longer) > 0 {
+		if end := longer[len(longer)-1]; end.number >= last.number && end.segmentNumber >= last.segmentNumber {
+			chain = longer
+		}
+	}
 	if err != nil || len(chain) == 0 {
 		// A copy from a later segment that continues nothing follows a retry that was durable.
 		isRetry := func(c frame) bool { return c.segmentNumber > last.segmentNumber && c.number <= last.number+1 }

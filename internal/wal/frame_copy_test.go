@@ -47,6 +47,9 @@ func (f storedFrame) applyDamage(t *testing.T, memory *vfs.Memory, random *rand.
 	require.NoError(t, err, file.Sync(), file.Close())
 }
 
+// destroyCopies keeps recovery from repairing damage to the last frames.
+func destroyCopies(t *testing.T, memory *vfs.Memory) { overwriteFile(t, memory, copyPath, nil) }
+
 func writeEntryOfSize(log *Log, index uint64, dataBytes int) error {
 	var batch Batch
 	batch.AppendEntries(busyGroupID, []wire.Entry{{Index: index, Term: 1, Data: make([]byte, dataBytes)}}, index)

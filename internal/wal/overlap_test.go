@@ -149,7 +149,7 @@ func TestDamageToAnOverlappedFrameIsReportedOnceItIsSealed(t *testing.T) {
 
 // Both overlapped frames are valid, although their writes have failed. The sealed frames that supersede them are then damaged.
 func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
-	for _, unsealedCount := range []int{0, 1} {
+	for _, unsealedCount := range []int{0, 1, 2} {
 		o := newOverlapTest(t, 1)
 		o.beginTwoWrites()
 		o.unrun[0].Run()
@@ -169,7 +169,7 @@ func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
 			retry.applyDamage(t, o.memory, o.random)
 		}
 		_, host := openTestLog(t, newTestOptions(o.memory, o.random))
-		if isRestored := host.Groups[0].HardState.Term == 7; isRestored != (unsealedCount == 0) || isRestored != (host.Loss == wire.LossNone) {
+		if isRestored := host.Groups[0].HardState.Term == 7; isRestored != (unsealedCount < 2) || isRestored != (host.Loss == wire.LossNone) {
 			t.Fatalf("after %d unsealed frames, Loss is %d and the hard state %+v", unsealedCount, host.Loss, host.Groups[0].HardState)
 		}
 	}

@@ -143,5 +143,6 @@ func TestHighestPositionFollowsATruncationBehindADamagedRecordLength(t *testing.
 	last := locateLastFrame(f.log)
 	f.writeBatch()
 	require.NoError(t, f.log.Close(), f.memory.FlipBit(last.path, (last.start+frameHeaderBytes+6)*8))
+	destroyCopies(t, f.memory)
 	requireHighestIndex(t, f.memory, 1, 3)
 }

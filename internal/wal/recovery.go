@@ -27,6 +27,8 @@ type recovery struct {
 	tailFrames []frame
 	// endFrame, unless it is zero, is the last frame of the newest segment before a torn one.
 	endFrame uint64
+	// frameBeforeGap, unless its number is zero, precedes the newest segment's last invalid frames that were durable.
+	frameBeforeGap frameHeader
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
@@ -292,13 +294,16 @@ func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
 	return position
 }
 
-// findTail sets tailFrames and endFrame, and returns the last frame. A frame after an invalid one that it has overlapped
+// findTail sets tailFrames, endFrame and frameBeforeGap, and returns the last frame. A frame after an invalid one that it has overlapped
 // was never acknowledged, unless something proves that one durable, which is then reported as damage.
 func (r *recovery) findTail() (last frame, err error) {
 	err = r.visitFrames(len(r.segments)-1, func(next frame) error {
-		if last.number > 0 && next.number > last.number+1 && next.getDurableFrame() <= last.number {
-			r.endFrame = last.number
-			return nil
+		if last.number > 0 && next.number > last.number+1 {
+			if next.getDurableFrame() <= last.number {
+				r.endFrame = last.number
+				return nil
+			}
+			r.frameBeforeGap = last.frameHeader
 		}
 		var buffer []byte
 		r.tailFrames = slices.DeleteFunc(r.tailFrames, func(earlier frame) bool {

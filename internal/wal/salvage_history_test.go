@@ -28,7 +28,9 @@ func newSalvageFixture(t *testing.T) *salvageFixture {
 }
 
 func (f *salvageFixture) restartLog() (host wire.StoredHost) {
-	f.memory.Crash(nil)
+	if f.memory.Crash(nil); f.log != nil {
+		destroyCopies(f.t, f.memory)
+	}
 	f.log, host = openTestLog(f.t, newTestOptions(f.memory, f.random))
 	return host
 }

@@ -114,6 +114,7 @@ func TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem(t *testing.T) {
 			}
 			require.NoError(t, log.Write(&last))
 			memory.Crash(nil)
+			destroyCopies(t, memory)
 			_, host := openTestLog(t, newTestOptions(memory, random))
 			if group := host.Groups[0]; group.Base.Term == 1 && group.LastIndex > 3 {
 				t.Fatalf("the log %+v combines records from before and after the damage", group)

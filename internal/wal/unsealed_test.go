@@ -103,3 +103,21 @@ func TestUnsealedFramesLeaveTheLastSyncedSealAlone(t *testing.T) {
 		t.Fatal("an unsynced seal has replaced the synced one, which a torn write could erase")
 	}
 }
+
+func TestUnsealedFrameIsRestoredFromTheCopyOfItsSealedSuccessor(t *testing.T) {
+	for _, lastIndex := range []uint64{3, 4} {
+		random, memory := newRandom(1), newTestMemory()
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		require.NoError(t, writeBusyEntry(log, 1), log.Write(buildUnsealedBatch(t, 2)))
+		unsealed := locateLastFrame(log)
+		for index := uint64(3); index <= lastIndex; index++ {
+			require.NoError(t, writeBusyEntry(log, index))
+		}
+		memory.Crash(nil)
+		unsealed.applyDamage(t, memory, random)
+		for range 2 {
+			requireEntriesWithoutLoss(t, memory, lastIndex)
+			memory.Crash(nil)
+		}
+	}
+}

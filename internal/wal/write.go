@@ -45,6 +45,9 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if err != nil {
 		return err
 	}
+	if !batch.isUnsealed {
+		l.retainPredecessor()
+	}
 	l.seals.isLastFrameBuffered = false
 	piece := batch.piece // notify lets the caller reuse the batch
 	var gapBytes int64
@@ -58,7 +61,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	// A segment is reused only after the frames that replace its records have been sealed.
 	isUnsealed := batch.isUnsealed && deadCount == 0
 	written, err := l.writeBatch(header, batch, isUnsealed)
-	if err == nil {
+	if l.copies.predecessor = (frameHeader{}); err == nil {
 		err = l.sealFrame(&written, isUnsealed)
 	}
 	if err != nil {
@@ -172,14 +175,14 @@ func (l *Log) writeFrame(header frameHeader, omitsCopy bool) (writtenFrame, erro
 		return written, l.writeToSegment(file, l.frameBuffer, offset)
 	}
 	if err = l.writeWithCopy(&written); reserve.IsVolumeFull(err) && written.copied.end > 0 {
-		l.invalidateCopy(written.copied.byteRange)
+		l.invalidateCopy(written.copied.frameStart)
 	}
 	return written, err
 }
 
 // invalidateCopy erases the header of the copy of a frame that did not fit. The next start would lack the space to restore it.
-func (l *Log) invalidateCopy(copied byteRange) {
-	if err := l.copies.handle.writeAndSync(make([]byte, roundUp(frameHeaderBytes, l.blockBytes)), copied.start); err != nil {
+func (l *Log) invalidateCopy(offset int64) {
+	if err := l.copies.handle.writeAndSync(make([]byte, roundUp(frameHeaderBytes, l.blockBytes)), offset); err != nil {
 		l.copies.needsNewFile.Store(true)
 	}
 }

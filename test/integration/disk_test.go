@@ -180,6 +180,9 @@ func TestF28DamagedLogDoesNotVote(t *testing.T) {
 			c.CrashHost(2)
 			c.CrashHost(1)
 			c.flipBit(2, payload)
+			if laterCount == 0 { // its copy would repair the record
+				requireNoError(c.t, c.GetDisk(2).Remove("/data/frame-copies"))
+			}
 			c.expectNoMajorityWithoutLeader()
 			c.expectLog("level=WARN", "host=2", "damaged")
 		})
