@@ -28,3 +28,9 @@ One run of 2 s after a warm-up of 2 s, at 60,000/s on `cloud`, with five hosts o
 | `floor` | 3.46 | 4.93 | 4.7 | 1.38 |
 
 Unlike the patch, the volume charges no journal commit for a write that allocates blocks.
+
+## A wrong charge
+
+In a new log's first seconds, every host stalled for 15 to 28 ms whenever it added a segment file. We suspected the zero-filling of spares. It was the
+reserve, which grows with the log: `vfs.OS` allocates it with `fallocate`, but behind the volume's wrapper it was written as zeros, 4 to 16 MiB at a time. The
+volume now leaves that file alone, for every revision of termraft. Figures from before that, with a warm-up below 3 s, overstate p99 and the device bytes.

@@ -1,6 +1,8 @@
 package diskfault
 
 import (
+	"path/filepath"
+
 	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -13,9 +15,9 @@ type volumeFS struct {
 	device *volume.Volume
 }
 
-func (v volumeFS) Create(path string) (vfs.File, error) { return v.wrapFile(v.FS.Create(path)) }
+func (v volumeFS) Create(path string) (vfs.File, error) { return v.openFile(v.FS.Create, path) }
 
-func (v volumeFS) Open(path string) (vfs.File, error) { return v.wrapFile(v.FS.Open(path)) }
+func (v volumeFS) Open(path string) (vfs.File, error) { return v.openFile(v.FS.Open, path) }
 
 func (v volumeFS) SyncDirectory(path string) error {
 	return v.device.SyncDirectory(func() error { return v.FS.SyncDirectory(path) })
@@ -31,9 +33,11 @@ func SupportsConcurrentSyncs(filesystem vfs.FS) bool {
 	return isSyncer && syncer.SupportsConcurrentSyncs()
 }
 
-func (v volumeFS) wrapFile(inner vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
+func (v volumeFS) openFile(open func(string) (vfs.File, error), path string) (vfs.File, error) {
+	inner, err := open(path)
+	// The reserve is allocated without a write, but a wrapper would hide that ability, and get megabytes of zeros.
+	if err != nil || filepath.Base(path) == "reserve" {
+		return inner, err
 	}
 	return volumeFile{inner, v.device.NewFile()}, nil
 }
