@@ -66,6 +66,11 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 		current := config.Clone()
 		current.Certificates = nil // would take precedence over GetCertificate for a client that sends no server name
 		current.ClientCAs = trust.RefreshPool(current.ClientCAs)
+		if current.VerifyPeerCertificate != nil { // which a resumed session would bypass
+			current.SessionTicketsDisabled = true
+		} else {
+			trust.AllowResumption(info.Context())
+		}
 		return current, nil
 	}
 	return config, nil

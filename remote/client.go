@@ -64,6 +64,7 @@ type Client struct {
 	ctx        context.Context // done once Close is called
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	dialer     *dial.Dialer
 
 	// mutex guards the fields below, and those of every call, endpoint, route and clientConnection.
 	mutex              sync.Mutex
@@ -81,6 +82,7 @@ type Client struct {
 	dialCredit         int       // in replies
 	congestedUntil     time.Time // see congestionTime
 	parallelDials      parallelDials
+	tlsSessions        map[string]*tlsSession // by address
 	isSeekingSuccessor bool
 	inFlightCount      int
 	lastAttemptID      uint64
@@ -129,7 +131,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 	client := &Client{
 		config: config, endpoints: map[termraft.HostID]*endpoint{}, routes: map[termraft.GroupID]*route{},
 		connections: map[*clientConnection]struct{}{}, retryTimer: time.NewTimer(0),
-		hedgedRequests: hedgedRequests{timer: time.NewTimer(0)},
+		dialer: dialer, tlsSessions: map[string]*tlsSession{}, hedgedRequests: hedgedRequests{timer: time.NewTimer(0)},
 	}
 	for host, address := range config.Addresses {
 		client.endpoints[host] = &endpoint{host: host, address: address, isHealthy: true}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -208,7 +209,7 @@ func (c *Client) encodeAttempt(connection *clientConnection, id uint64, now time
 	request := wireRequest{
 		id: id, group: call.request.Group, opcode: call.opcode, data: call.request.Data, client: attempt.client, sequence: attempt.sequence,
 	}
-	if connection.revision >= revisionOptions && call.opcode.isRead() {
+	if connection.features&featureOptions != 0 && call.opcode.isRead() {
 		if request.options.minIndex = call.request.MinIndex; !call.deadline.IsZero() {
 			request.options.timeout = max(call.deadline.Sub(now), 1)
 		}
@@ -219,7 +220,7 @@ func (c *Client) encodeAttempt(connection *clientConnection, id uint64, now time
 // cancelAttempts tells the hosts that nobody waits for the outstanding attempts of call.
 func (call *call) cancelAttempts() {
 	for _, sent := range call.sentAttempts {
-		if _, isPending := sent.connection.attempts[sent.id]; isPending && sent.connection.revision >= revisionOptions {
+		if _, isPending := sent.connection.attempts[sent.id]; isPending && sent.connection.features&featureOptions != 0 {
 			sent.connection.addRequest(&wireRequest{id: sent.id, opcode: opcodeCancel})
 		}
 	}
@@ -290,6 +291,9 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	if call.lastErr != nil {
 		message += ": last attempt: " + call.lastErr.Error()
+	}
+	if err := c.findConnectError(); err != nil && !errors.Is(cause, ErrClientClosed) && !strings.Contains(message, err.Error()) {
+		message += ": no host is connected: " + err.Error()
 	}
 	if cause == nil {
 		cause = call.lastErr

@@ -3,6 +3,7 @@ package remote
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/dial"
 	"github.com/lorimer-scheduling/termraft/internal/hold"
 	"github.com/lorimer-scheduling/termraft/internal/rawio"
 )
@@ -27,7 +29,7 @@ type clientConnection struct {
 	sendBuffer    []byte
 	attempts      map[uint64]pendingAttempt
 	isEstablished bool  // false guarantees that no request was written
-	revision      int64 // of the host's protocol
+	features      int64 // of the host
 	streams       map[uint64]*watchStream
 	// silenceTimer runs while there are streams. wasSilent is the result of its last check.
 	silenceTimer *time.Timer
@@ -106,7 +108,12 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	}
 	connection.isDialled.Store(true)
 	context.AfterFunc(ctx, func() { _ = rawConn.Close() })
-	conn, err := wrapTLS(rawio.Wrap(rawConn), c.config.TLS, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
+	tlsConfig, session := c.config.TLS, c.takeTLSSession(connection.address)
+	if session != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.ClientSessionCache = session
+	}
+	conn, err := wrapTLS(rawio.Wrap(rawConn), tlsConfig, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
 	if err != nil {
 		return err
 	}
@@ -119,14 +126,14 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 		connection.hasReadChunk.Store(true)
 		connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
 	}
-	if err := c.completeHandshake(connection, frames); err != nil {
+	if err := c.completeHandshake(connection, frames, session); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}
 	c.goroutines.Go(func() { c.reportFailure(connection, c.writeRequests(ctx, connection, conn)) })
 	return c.readReplies(connection, frames)
 }
 
-func (c *Client) completeHandshake(connection *clientConnection, frames frameReader) error {
+func (c *Client) completeHandshake(connection *clientConnection, frames frameReader, session *tlsSession) error {
 	reply, err := frames.readReply()
 	if err := cmp.Or(err, reply.Err); err != nil {
 		return err
@@ -138,6 +145,9 @@ func (c *Client) completeHandshake(connection *clientConnection, frames frameRea
 	}
 	if err := c.identifyHost(connection, &reply); err != nil {
 		return err
+	}
+	if session != nil && connection.features&featureResumption != 0 {
+		c.storeTLSSession(session)
 	}
 	// The wait for the handshake says nothing about the host's groups.
 	connection.stalledCheckCount, connection.silentCheckCount = 0, 0
@@ -233,7 +243,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			continue
 		}
 		hasAttempt = true
-		if attempt.call.opcode == opcodeWatch && connection.revision < revisionOptions {
+		if attempt.call.opcode == opcodeWatch && connection.features&featureOptions == 0 {
 			reply.Reply = newFailure(termraft.NotLeader, errWatchUnsupported)
 		} else if attempt.call.opcode == opcodeWatch && reply.Err == nil {
 			c.acceptStream(connection, attempt.call, reply)
@@ -285,6 +295,33 @@ func (n *clientConnection) describeFailure(cause error) error {
 	return fmt.Errorf("host %d at %s: %w", n.endpoint.host, n.address, cause)
 }
 
+// describeDial returns what a connection that has not been dialled yet is waiting for, or nil.
+func (c *Client) describeDial(connection *clientConnection) error {
+	if connection.isDialled.Load() {
+		return nil
+	}
+	return cmp.Or(c.dialer.DescribeLookup(connection.address), errNoConnection)
+}
+
+var errNoConnection = errors.New("the dial has not finished")
+
+// findConnectError returns why a call may have had no reply: the failure of a dial, or else a dial in progress, or nil.
+func (c *Client) findConnectError() (err error) {
+	for connection := range c.connections {
+		if connection.isEstablished {
+			return nil
+		} else if cause := c.describeDial(connection); cause != nil && !dial.IsLookupError(err) {
+			err = connection.describeFailure(cause)
+		}
+	}
+	for _, contact := range c.contacts {
+		if contact.dialErr != nil && !dial.IsLookupError(err) {
+			err = contact.dialErr
+		}
+	}
+	return err
+}
+
 // failConnection closes connection, and avoids its host. It is idempotent.
 func (c *Client) failConnection(connection *clientConnection, cause error) {
 	if _, isOpen := c.connections[connection]; !isOpen {
@@ -294,6 +331,9 @@ func (c *Client) failConnection(connection *clientConnection, cause error) {
 	cause = connection.describeFailure(cause)
 	if !connection.isEstablished && connection.isCurrent() {
 		target.dialErr = cause
+	}
+	if !connection.isDialled.Load() { // it has cost the host nothing
+		c.parallelDials = parallelDials{count: max(c.parallelDials.count-1, 0)}
 	}
 	c.resumeChecks(now)
 	c.detachConnection(connection, now)

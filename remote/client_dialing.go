@@ -35,7 +35,7 @@ type parallelDials struct {
 	delay  time.Duration
 }
 
-const maxParallelDialDoublings = 4
+const maxParallelDialDoublings = 3
 
 var (
 	errSurplusConnection = errors.New("the client has a connection to another host")

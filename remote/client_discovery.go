@@ -150,7 +150,7 @@ func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) er
 	}
 	target := connection.endpoint
 	target.dialErr = nil
-	connection.isEstablished, connection.revision = true, int64(reply.callDuration)
+	connection.isEstablished, connection.features = true, int64(reply.callDuration)
 	for _, id := range slices.Sorted(maps.Keys(connection.attempts)) {
 		c.encodeAttempt(connection, id, time.Now())
 	}

@@ -95,9 +95,6 @@ func (c *Client) setStride(stride int, now time.Time) {
 func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
 	m := &c.monitor
 	m.recentLatency = max(latency, m.recentLatency-m.recentLatency/latencyDecayCount)
-	if latency < stalledCheckLimit*c.getMonitorInterval() {
-		c.parallelDials = parallelDials{}
-	}
 	if m.quietCount = 0; m.stride > 1 {
 		c.setStride(1, now)
 	}
@@ -196,8 +193,11 @@ func (c *Client) checkConnections() {
 			limit = handshakeCheckLimit
 		}
 		if connection.silentCheckCount > limit {
-			c.failConnection(connection, fmt.Errorf("%w: no reply for %v",
-				termraft.ErrTimeout, time.Duration(limit)*c.getMonitorInterval()))
+			err := fmt.Errorf("%w: no reply for %v", termraft.ErrTimeout, time.Duration(limit)*c.getMonitorInterval())
+			if cause := c.describeDial(connection); cause != nil {
+				err = fmt.Errorf("%w: %w", err, cause)
+			}
+			c.failConnection(connection, err)
 		} else {
 			c.failOverAttempts(connection)
 		}

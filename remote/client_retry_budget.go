@@ -19,11 +19,14 @@ type retryBudget struct {
 
 // creditReply adds credit for retries and dials if reply shows that the group applies entries. The errors of its session
 // table show that as well as a success does.
-func (c *Client) creditReply(route *route, reply *Reply) {
+func (c *Client) creditReply(route *route, reply *Reply, latency time.Duration) {
 	if reply.isFromService() || errors.Is(reply.Err, termraft.ErrValueUnavailable) ||
 		errors.Is(reply.Err, termraft.ErrClientEvicted) {
 		route.addRetryCredit()
 		c.addDialCredit(1)
+		if latency < stalledCheckLimit*c.getMonitorInterval() {
+			c.parallelDials = parallelDials{}
+		}
 	}
 }
 

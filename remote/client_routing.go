@@ -110,7 +110,7 @@ func (c *Client) getRoute(group termraft.GroupID, now time.Time) *route {
 // updateRoute takes leader hints from successful replies only: a host that fails requests may be cut off from the
 // current leader. A late reply does not replace the hint of a later attempt.
 func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, sentAt, now time.Time) {
-	c.creditReply(route, &reply.Reply)
+	c.creditReply(route, &reply.Reply, now.Sub(sentAt))
 	switch {
 	case reply.isFromService():
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {

@@ -49,8 +49,13 @@ const (
 	opcodeCancel
 )
 
-// revisionOptions is the callDuration in the reply to the handshake of a server that has options, watches and cancellation.
-const revisionOptions = 1
+// The callDuration in the reply to the handshake holds these flags.
+const (
+	// featureOptions says that the server has options, watches and cancellation.
+	featureOptions = 1 << iota
+	// featureResumption says that a resumed TLS session passes the same checks as a new one.
+	featureResumption
+)
 
 // progressRequestID is the ID that a Client gives to opcodeReportProgress. No attempt has it, so the refusal of a host
 // that does not know the opcode is ignored.

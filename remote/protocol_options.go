@@ -8,7 +8,7 @@ import (
 )
 
 // optionsFlag, in the opcode of a request, says that options precede the rest of its body: their count, and a tag and a value
-// for each. A server ignores the tags that it does not know. A client sends options only from revisionOptions on.
+// for each. A server ignores the tags that it does not know. A client sends options only to a host with featureOptions.
 const optionsFlag = 1 << 16
 
 const (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
+	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 )
 
 // maxHandshakeReadBytes is below readBufferBytes, so one read of a frameReader takes all that follows the handshake.
@@ -105,7 +106,8 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) (_ []byte, err e
 	if err := c.conn.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
-	refusal := c.server.options.Authorize(ctx, c.conn)
+	var isResumable atomic.Bool
+	refusal := c.server.options.Authorize(trust.AskForResumption(ctx, &isResumable), c.conn)
 	handshake, err := readHandshake(c.conn)
 	if err != nil {
 		return nil, errors.Join(refusal, err)
@@ -118,7 +120,10 @@ func (c *serverConnection) acceptHandshake(ctx context.Context) (_ []byte, err e
 		c.caller = c.server.identifyCaller(c.conn)
 		c.mayBeHost = c.server.mayNameHost(c.caller.Certificate)
 		reply.leader = c.server.host.ID()
-		reply.Value.Data, reply.callDuration = []byte(c.server.clusterID), revisionOptions
+		reply.Value.Data, reply.callDuration = []byte(c.server.clusterID), featureOptions
+		if isResumable.Load() {
+			reply.callDuration |= featureResumption
+		}
 		reply.Index, reply.Term = c.server.getIncarnation(), reportsIncarnation
 	} else {
 		reply.Reply = newFailure(termraft.NotLeader, refusal)

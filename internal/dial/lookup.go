@@ -3,7 +3,6 @@ package dial
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net"
 	"net/netip"
@@ -57,11 +56,7 @@ func (d *Dialer) resolveName(ctx context.Context, host string) ([]netip.Addr, er
 	case n.inProgress != current:
 		return nil, n.err
 	}
-	text := fmt.Sprintf("no name server has answered within %v", time.Since(startedAt).Round(time.Millisecond))
-	if n.err != nil {
-		text += fmt.Sprintf(" (previously: %v)", n.err)
-	}
-	return nil, &net.DNSError{Name: host, Err: text, IsTimeout: true, UnwrapErr: ctx.Err()}
+	return nil, n.newTimeoutError(host, ctx.Err())
 }
 
 // startLookup returns the state of host, with a lookup in progress. The caller holds d.mutex.
