@@ -8,7 +8,6 @@ package pebblestore
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // Options configures [Open]. Only Apply is required.
@@ -130,7 +130,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		return err
 	}
 	if err := d.directory.storeOptionsChecksum(); err != nil {
-		slog.Warn("the options file has no checksum until the next start", "directory", path, "error", err)
+		guard.GetDefaultLogger().Warn("the options file has no checksum until the next start", "directory", path, "error", err)
 	}
 	if err := errors.Join(d.salvageGroups(settings), d.adoptGroups(found.unchainedGroups)); err != nil {
 		return errors.Join(err, d.closePebble())
@@ -199,9 +199,10 @@ func (d *Database) recordFailure(cause error) error {
 	d.failureOnce.Do(func() {
 		err := fmt.Errorf("pebblestore: the database has failed: %w", cause)
 		d.failure.Store(&err)
-		d.flusher.cancel()
+		defer d.flusher.cancel() // its callers get the error only if the process has not ended
 		if d.options.OnFailure == nil {
-			slog.Error("exiting", "error", err)
+			guard.GetDefaultLogger().Error("exiting", "error", err)
+			guard.FlushLogger(guard.GetDefaultLogger())
 			os.Exit(1)
 		}
 		d.options.OnFailure(err)
@@ -215,7 +216,7 @@ type failureLogger struct{ database *Database }
 func (failureLogger) Infof(string, ...any) {}
 
 func (failureLogger) Errorf(format string, arguments ...any) {
-	slog.Error("Pebble reports an error", "error", fmt.Sprintf(format, arguments...))
+	guard.GetDefaultLogger().Error("Pebble reports an error", "error", fmt.Sprintf(format, arguments...))
 }
 
 // Fatalf must not return.

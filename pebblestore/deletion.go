@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // reclaimDelay lets Pebble first drop the tables that a deletion covers, which needs no space.
@@ -86,7 +87,7 @@ func (r *reclaimer) runWorker(ctx context.Context) {
 			if err := group.reclaimSpace(ctx); ctx.Err() != nil {
 				return
 			} else if err != nil {
-				slog.Warn("compacting a deleted group failed, so a part of its space is freed later", "group", group.id, "error", err)
+				guard.GetDefaultLogger().Warn("compacting a deleted group failed, so a part of its space is freed later", "group", group.id, "error", err)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package pebblestore
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -10,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 const (
@@ -147,7 +148,7 @@ func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListe
 
 func (d *Database) markDamaged() {
 	if err := d.directory.markDamaged(); err != nil {
-		slog.Error("marking the database as damaged failed", "error", err)
+		guard.GetDefaultLogger().Error("marking the database as damaged failed", "error", err)
 	}
 }
 

@@ -3,6 +3,7 @@ package pebblestore
 import (
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -100,6 +101,11 @@ func (m mountFS) RemoveAll(name string) error {
 // Open implements pebblevfs.FS.
 func (m mountFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
 	return m.openChecked(func() (pebblevfs.File, error) {
+		if slices.Contains(options, pebblevfs.RandomReadsOption) {
+			if descriptor := m.database.tableFiles.findDescriptor(name); descriptor != nil {
+				return descriptor, nil
+			}
+		}
 		if err := m.database.tableFiles.repairTable(name); err != nil {
 			return nil, err
 		}

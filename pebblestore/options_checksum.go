@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"log/slog"
 	"slices"
 	"strings"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // Pebble's OPTIONS file has no checksum, so Pebble takes its damage for an incompatible configuration. The file
@@ -68,6 +69,6 @@ func (d directory) removeDamagedOptions() error {
 	case err != nil || len(actual) != len(expected) || actual == string(expected):
 		return err
 	}
-	slog.Warn("an options file is damaged, and is being replaced", "path", d.joinPath(name))
+	guard.GetDefaultLogger().Warn("an options file is damaged, and is being replaced", "path", d.joinPath(name))
 	return d.fs.Remove(d.joinPath(name))
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // A damaged database may be the last copy of a group, so its files move into a subdirectory, and its undamaged groups
@@ -83,7 +83,7 @@ func (d directory) verifyOrQuarantine(settings *pebble.Options) (found inventory
 	if settings.ReadOnly || settings.WALDir != "" || settings.WALFailover != nil {
 		return found, fmt.Errorf("the database is damaged; move its directories away, so that the other replicas restore it: %w", damage)
 	}
-	slog.Error("the database is damaged, and is being quarantined", "directory", d.path, "error", damage)
+	guard.GetDefaultLogger().Error("the database is damaged, and is being quarantined", "directory", d.path, "error", damage)
 	if err := d.markDamaged(); err != nil {
 		return found, err
 	}
@@ -100,14 +100,14 @@ func (d *Database) salvageGroups(settings *pebble.Options) error {
 		return err
 	}
 	path := d.directory.joinPath(quarantineCopying)
-	slog.Warn("copying the undamaged groups of a quarantined database; if the volume lacks the space, move it away",
+	guard.GetDefaultLogger().Warn("copying the undamaged groups of a quarantined database; if the volume lacks the space, move it away",
 		"directory", path)
 	settings = settings.Clone()
 	settings.Lock = nil
 	source, err := openReadOnly(path, settings)
 	switch {
 	case isDamage(err):
-		slog.Error("no group of the quarantined database can be read", "error", err)
+		guard.GetDefaultLogger().Error("no group of the quarantined database can be read", "error", err)
 	case err != nil:
 		return err
 	default:
@@ -119,7 +119,7 @@ func (d *Database) salvageGroups(settings *pebble.Options) error {
 		return err
 	}
 	name := makeQuarantinedName()
-	slog.Warn("delete the quarantined database once all groups serve", "directory", d.directory.joinPath(name))
+	guard.GetDefaultLogger().Warn("delete the quarantined database once all groups serve", "directory", d.directory.joinPath(name))
 	return d.directory.renameEntry(quarantineCopying, name)
 }
 
@@ -129,7 +129,7 @@ func (d *Database) copyGroups(source *pebble.DB) error {
 		switch {
 		case isDamage(err):
 			group = findLastUnreadableID(source, next)
-			slog.Error("groups of the quarantined database are damaged", "first", next, "last", group, "error", err)
+			guard.GetDefaultLogger().Error("groups of the quarantined database are damaged", "first", next, "last", group, "error", err)
 		case err != nil || !isFound:
 			return err
 		default:
@@ -163,7 +163,7 @@ func findLastUnreadableID(source pebble.Reader, first termraft.GroupID) termraft
 func (s *Store) copyGroup(source *pebble.DB) error {
 	err := s.copyState(source)
 	if isDamage(err) {
-		slog.Error("a group of the quarantined database is damaged", "group", s.id, "error", err)
+		guard.GetDefaultLogger().Error("a group of the quarantined database is damaged", "group", s.id, "error", err)
 		s.deleteKeys()
 	} else if err != nil {
 		return err

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 const (
@@ -44,7 +45,7 @@ type tableFile struct {
 	// semaphore guards the other fields, and is held during I/O, like that of reserve.
 	semaphore chan struct{}
 	// descriptor is nil if none was available.
-	descriptor pebblevfs.File
+	descriptor *sharedDescriptor
 	// isComplete is set from the end of Pebble's writes until it removes the table.
 	isComplete bool
 	// failedCopy is zero unless the last copy has failed.
@@ -92,7 +93,7 @@ func (t *tableFiles) watchTables(ctx context.Context) {
 		}
 		err := t.repairTablesIfChanged(t.repairTableWithBackoff)
 		if err != nil && !hasFailed {
-			slog.Error("repairing the tables of the database failed, and will be retried", "directory", t.directory.path, "error", err)
+			guard.GetDefaultLogger().Error("repairing the tables of the database failed, and will be retried", "directory", t.directory.path, "error", err)
 		}
 		hasFailed = err != nil
 	}
@@ -123,8 +124,8 @@ func (t *tableFiles) hasSpaceForCopy(source pebblevfs.File) bool {
 func (t *tableFiles) addTable(path string, isComplete bool) {
 	table := &tableFile{semaphore: make(chan struct{}, 1), isComplete: isComplete}
 	if t.spareDescriptorCount.Add(-1) >= 0 {
-		if file, err := t.directory.fs.Open(path); err == nil {
-			table.descriptor = file
+		if file, err := t.directory.fs.Open(path, pebblevfs.RandomReadsOption); err == nil {
+			table.descriptor = &sharedDescriptor{File: file, current: file}
 		}
 	}
 	if table.descriptor == nil {
@@ -143,11 +144,21 @@ func (t *tableFiles) accessTable(path string, access func(*tableFile)) {
 	}
 }
 
+// findDescriptor returns nil unless the table at path is complete and kept open.
+func (t *tableFiles) findDescriptor(path string) (descriptor *sharedDescriptor) {
+	t.accessTable(path, func(table *tableFile) {
+		if table.isComplete {
+			descriptor = table.descriptor
+		}
+	})
+	return descriptor
+}
+
 // releaseTable must precede Pebble's own removal of path. It waits for a repair in progress.
 func (t *tableFiles) releaseTable(path string) {
 	t.accessTable(path, func(table *tableFile) {
 		if table.descriptor != nil {
-			_ = table.descriptor.Close() // it is read-only
+			table.descriptor.replaceFile(nil)
 			t.spareDescriptorCount.Add(1)
 		}
 		table.descriptor, table.isComplete, table.failedCopy = nil, false, failedCopy{}
@@ -207,7 +218,7 @@ func (t *tableFiles) repairTable(path string) (err error) {
 			return
 		}
 		if _, err = t.directory.fs.Stat(path); errors.Is(err, fs.ErrNotExist) && table.descriptor != nil {
-			slog.Warn("a table of the database has been deleted, so it is being written again", "path", path)
+			guard.GetDefaultLogger().Warn("a table of the database has been deleted, so it is being written again", "path", path)
 			retryDelay := min(max(2*table.failedCopy.retryDelay, maxListingAge), maxRetryDelay)
 			table.failedCopy = failedCopy{}
 			if err = t.copyTable(table, path); err != nil {
@@ -221,7 +232,7 @@ func (t *tableFiles) repairTable(path string) (err error) {
 	return nil
 }
 
-// copyTable also replaces table.descriptor, which keeps the space of the deleted file, unless it cannot open the copy.
+// copyTable also replaces the file of table.descriptor, which keeps the space of the deleted file, unless it cannot open the copy.
 func (t *tableFiles) copyTable(table *tableFile, path string) error {
 	source := table.descriptor
 	info, err := source.Stat()
@@ -238,15 +249,14 @@ func (t *tableFiles) copyTable(table *tableFile, path string) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, d.fs.Remove(d.joinPath(temporaryName)))
 	}
-	descriptor, openErr := d.fs.Open(d.joinPath(temporaryName)) // opening path would wait for table.semaphore
+	descriptor, openErr := d.fs.Open(d.joinPath(temporaryName), pebblevfs.RandomReadsOption) // opening path would wait for table.semaphore
 	if err = d.renameEntry(temporaryName, name); openErr != nil {
 		return err
 	}
 	if err != nil {
 		return errors.Join(err, descriptor.Close())
 	}
-	table.descriptor = descriptor
-	_ = source.Close() // it is read-only
+	source.replaceFile(descriptor)
 	return nil
 }
 

@@ -1,8 +1,13 @@
 package pebblestore_test
 
 import (
+	"context"
 	"errors"
+	"flag"
+	"fmt"
+	"io"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -16,8 +21,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -319,21 +324,54 @@ func runWithRepairedTable(t *testing.T, check func(t *testing.T, countBefore, co
 	})
 }
 
-func TestRepairClosesItsDescriptorOfTheDeletedTable(t *testing.T) {
+// See journal/bugs/repaired-table-keeps-its-original.md.
+func TestRepairFreesADeletedTableThatPebbleHasRead(t *testing.T) {
 	runWithRepairedTable(t, func(t *testing.T, countBefore, countAfter int64) {
-		if countAfter >= countBefore {
-			t.Errorf("the deleted table has %d descriptors, expected fewer than %d", countAfter, countBefore)
+		if countBefore == 0 || countAfter != 0 {
+			t.Errorf("the deleted table had %d descriptors and has %d, expected some and 0", countBefore, countAfter)
 		}
 	})
 }
 
-// See journal/bugs/repaired-table-keeps-its-original.md.
-func TestRepairFreesADeletedTableThatPebbleHasRead(t *testing.T) {
-	knownissue.ExpectFailure(t, "the deleted table has 1 descriptors, expected 0", func(t *testing.T) {
-		runWithRepairedTable(t, func(t *testing.T, _, countAfter int64) {
-			if countAfter != 0 {
-				t.Errorf("the deleted table has %d descriptors, expected 0", countAfter)
-			}
-		})
+func TestDeletedTableIsReadWhileItsCopyDoesNotFit(t *testing.T) {
+	memory := pebblevfs.NewMem()
+	volume := newCopyFailingVolume(memory, syscall.ENOSPC)
+	runSession(t, configuredFS{volume, func(options *pebble.Options) { options.DisableTableStats = true }}, func(database *pebblestore.Database) {
+		appendValues(t, database.NewStore(1), 3, 10)
+		require.NoError(t, database.Flush()) // Pebble has not opened the table yet
+		volume.isFailing.Store(true)
+		removeDatabaseFiles(t, memory, ".sst")
+		if index := checkPrefix(t, database, 1); index != 3 {
+			t.Errorf("the applied index is %d, expected 3", index)
+		}
+		volume.isFailing.Store(false)
 	})
+}
+
+// blockedHandler never returns from Handle.
+type blockedHandler struct{ slog.Handler }
+
+func (blockedHandler) Handle(context.Context, slog.Record) error { select {} }
+
+var blocksLogger = flag.Bool("blocks-logger", false, "run as the subprocess whose default logger blocks")
+
+func TestBlockedLoggerDelaysNeitherARepairNorTheExit(t *testing.T) {
+	if *blocksLogger {
+		slog.SetDefault(slog.New(blockedHandler{slog.NewTextHandler(io.Discard, nil)}))
+		memory := pebblevfs.NewMem()
+		database := openDatabase(t, memory)
+		appendValues(t, database.NewStore(1), 3, 10)
+		require.NoError(t, database.Flush())
+		removeDatabaseFiles(t, memory, ".sst")
+		require.NoError(t, database.Flush())
+		fmt.Println("repaired")
+		removeDatabaseFiles(t, memory, "MANIFEST-")
+		_ = database.Flush()
+		return
+	}
+	command, err := subprocess.NewSelfCommand("-test.run=^"+t.Name()+"$", "-test.timeout=30s", "-blocks-logger")
+	require.NoError(t, err)
+	if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 || string(output) != "repaired\n" {
+		t.Errorf("the process ended with %v and the output %.300q, expected the repair and status 1", err, output)
+	}
 }

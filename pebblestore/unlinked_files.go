@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
 // appendedFiles holds the paths of the logs and manifests that Pebble has created, and has not removed. Its writes and syncs
@@ -34,7 +35,7 @@ func (d *Database) checkAppendedFiles() error {
 		if !errors.Is(err, fs.ErrNotExist) || !isLogFile(path) {
 			return fmt.Errorf("check the files of the database: %w", err)
 		}
-		slog.Warn("a log file of the database has been deleted, so its content is being flushed", "path", path)
+		guard.GetDefaultLogger().Warn("a log file of the database has been deleted, so its content is being flushed", "path", path)
 		if err := d.pebble.Flush(); err != nil {
 			return err
 		}

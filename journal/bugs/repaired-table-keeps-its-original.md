@@ -1,4 +1,4 @@
-# A repaired table kept the space of its original (partly open)
+# A repaired table kept the space of its original
 
 - **Found by** a model that tested [the repair](deleted-pebble-table.md), on real processes.
 - **Symptom.** The repair of 248 MiB of deleted tables took as much free space until the exit. With 220 MiB free, the host refused proposals.
@@ -6,5 +6,6 @@
 - **Fix.** `copyTable` replaces the first with one of the copy, once the copy and its name are durable. If it cannot open the copy, it keeps the old one.
   The original case now commits, and 122 of 249 MiB stay held.
 - **Cost.** One `Open` for each repair.
-- **Open.** Pebble keeps its own until it evicts or compacts the table. Replacing that one would need synchronization in every read, and was not attempted.
-- **Tests.** `TestRepairClosesItsDescriptorOfTheDeletedTable`, which also deletes the copy. `TestRepairFreesADeletedTableThatPebbleHasRead` is expected to fail.
+- **Second fix.** Pebble reads through the descriptor of `tableFiles`, under a read lock, so there is only one to replace. It also reads a deleted table
+  whose copy does not fit. A table beyond the limit of descriptors still gets one of Pebble's own.
+- **Tests.** `TestRepairFreesADeletedTableThatPebbleHasRead`, which also deletes the copy, and `TestDeletedTableIsReadWhileItsCopyDoesNotFit`.
