@@ -175,7 +175,7 @@ func TestPublishedAddressDefaultsToThePeerHost(t *testing.T) {
 		"front:7201": "front:7201",
 	} {
 		record := termraft.ClusterHost{Address: "peer:7301", Metadata: map[string]string{AddressKey: published}}
-		if address, err := getPublishedAddress(&record); address != expected || err != nil {
+		if address, err := getPublishedAddress(&record, AddressKey); address != expected || err != nil {
 			t.Errorf("%q gives %q and error %v, expected %q", published, address, err, expected)
 		}
 	}

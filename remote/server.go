@@ -82,6 +82,8 @@ type Server struct {
 	options         ServerOptions
 	controlSlots    *semaphore.Weighted
 	groupLocations  lookupCache[termraft.GroupID]
+	httpAddresses   lookupCache[termraft.HostID]
+	sharedBarriers  sharedBarriers
 	hostAddresses   lookupCache[termraft.HostID]
 
 	// draining is done once Shutdown is called, and closed once its grace period has ended.
@@ -113,6 +115,7 @@ func NewServer(host *termraft.Host, options ServerOptions) *Server {
 	}
 	server.groupLocations = lookupCache[termraft.GroupID]{server: server, fetch: server.fetchVoters}
 	server.hostAddresses = lookupCache[termraft.HostID]{server: server, fetch: server.fetchAddress}
+	server.httpAddresses = lookupCache[termraft.HostID]{server: server, fetch: server.fetchHTTPAddress}
 	server.draining, server.startDraining = context.WithCancel(context.Background())
 	server.closed, server.forceStop = context.WithCancel(context.Background())
 	return server

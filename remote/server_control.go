@@ -121,11 +121,15 @@ func (s *Server) fetchVoters(ctx context.Context, id termraft.GroupID) (voters [
 
 // fetchAddress asks the catalog for the address that host id has published.
 func (s *Server) fetchAddress(ctx context.Context, id termraft.HostID) ([]byte, error) {
+	return s.fetchPublishedAddress(ctx, id, AddressKey)
+}
+
+func (s *Server) fetchPublishedAddress(ctx context.Context, id termraft.HostID, key string) ([]byte, error) {
 	record, err := s.host.DescribeHost(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	address, err := getPublishedAddress(&record)
+	address, err := getPublishedAddress(&record, key)
 	if err != nil {
 		return nil, err
 	}
@@ -137,11 +141,11 @@ func isCatalogSilent(err error) bool {
 	return err != nil && !errors.Is(err, ErrGroupNotFound) && !errors.Is(err, termraft.ErrHostNotFound)
 }
 
-func getPublishedAddress(record *termraft.ClusterHost) (string, error) {
-	address := record.Metadata[AddressKey]
+func getPublishedAddress(record *termraft.ClusterHost, key string) (string, error) {
+	address := record.Metadata[key]
 	name, port, err := net.SplitHostPort(address)
 	if err != nil || port == "0" {
-		return "", fmt.Errorf("host %d has Config.Metadata[remote.AddressKey] = %q, expected HOST:PORT", record.ID, address)
+		return "", fmt.Errorf("host %d has Config.Metadata[%q] = %q, expected HOST:PORT", record.ID, key, address)
 	}
 	if ip, _ := netip.ParseAddr(name); name == "" || ip.IsUnspecified() {
 		name, _, err = net.SplitHostPort(record.Address)

@@ -15,7 +15,7 @@ import (
 func main() {
 	id := flag.Int("id", 0, "run host 1, 2 or 3; without it, the arguments are `work WORKER` or `assign WORKER/TASK=SPEC`")
 	isNew := flag.Bool("init", false, "initialize a new cluster; pass it to one host, on its first run only")
-	port := flag.Int("port", 7800, "host N has the peer port PORT+N and the client port PORT+10+N")
+	port := flag.Int("port", 7800, "host N has the peer port PORT+N, the client port PORT+10+N and the HTTP port PORT+20+N")
 	flag.Parse()
 	getAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", *port+offset) }
 	if *id == 0 {
@@ -33,7 +33,9 @@ func main() {
 	if *isNew {
 		requireValue(0, host.InitCluster(context.Background())) // waits for the other two hosts
 	}
-	log.Fatal(remote.NewServer(host, remote.ServerOptions{}).Serve(listener))
+	server := remote.NewServer(host, remote.ServerOptions{})
+	go func() { log.Fatal(server.ServeHTTPClients(requireValue(net.Listen("tcp", getAddress(20+*id))))) }()
+	log.Fatal(server.Serve(listener))
 }
 
 func requireValue[T any](value T, err error) T {

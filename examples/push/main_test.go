@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -19,7 +20,24 @@ import (
 func TestMain(m *testing.M) { testmain.RunTests(m, main) }
 
 func TestWorkerGetsItsAssignmentsAfterTheLossOfAHost(t *testing.T) {
-	port, release, err := loopback.ReservePorts([]int{1, 2, 3, 11, 12, 13})
+	checkWorker(t, func(directory string, port int) *exec.Cmd {
+		return testmain.NewCommand(t, directory, "-port", fmt.Sprint(port), "work", "w1")
+	})
+}
+
+func TestPythonWorkerGetsItsAssignmentsAfterTheLossOfAHost(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	checkWorker(t, func(_ string, port int) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), "python3", "worker.py", "w1", fmt.Sprint("127.0.0.1:", port+21), fmt.Sprint("127.0.0.1:", port+22))
+		command.Env = append(os.Environ(), "no_proxy=127.0.0.1")
+		return command
+	})
+}
+
+func checkWorker(t *testing.T, newWorker func(directory string, port int) *exec.Cmd) {
+	port, release, err := loopback.ReservePorts([]int{1, 2, 3, 11, 12, 13, 21, 22, 23})
 	require.NoError(t, err)
 	t.Cleanup(release)
 	directory := t.TempDir()
@@ -32,7 +50,7 @@ func TestWorkerGetsItsAssignmentsAfterTheLossOfAHost(t *testing.T) {
 	}
 	require.WaitUntil(t, time.Minute, "the group serves", func() bool { return assignTask("w1/a=old") == nil })
 
-	worker := testmain.NewCommand(t, directory, listArguments("work w1")...)
+	worker := newWorker(directory, port)
 	output, err := worker.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, worker.Start())
