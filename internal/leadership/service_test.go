@@ -81,3 +81,18 @@ func TestShortPauseMakesAHostSlowOnlyIfItRecursAndItsPeersHaveNone(t *testing.T)
 		}
 	}
 }
+
+// Lost packets lengthen the mean round trip, and cause no wait for the loop.
+func TestPenaltyLastsWhileTheMeanRoundTripIsAnOutlier(t *testing.T) {
+	tracker := PriorityTracker{ElectionTimeout: time.Second}
+	tracker.RecordFailure(0)
+	var now time.Duration
+	for ; now < time.Minute; now += samplePeriod {
+		tracker.Update(now, &health.Sample{
+			Elapsed: samplePeriod, PeerCount: 4, RoundTrip: 50 * time.Millisecond, Delay: health.Comparison{Peer: time.Millisecond},
+		})
+	}
+	if priority, reason := tracker.GetPriority(now); priority != wire.PriorityRecovering {
+		t.Errorf("the priority is %d, expected %d: %s", priority, wire.PriorityRecovering, reason)
+	}
+}

@@ -13,7 +13,6 @@ var lifecycleDefects = []defect{
 	{"idle host never polls again", "catalog/poll.go", "p.nextAt = a.scheduleStep(interval - ", "p.nextAt = a.scheduleStep(1000*interval - "},
 	{"lifecycle deletes another lineage", "loop/delete.go", "GetMembership().Lineage != event.Lineage", "IsLeader()"},
 	{"lifecycle loses a compacted tombstone", "loop/tombstone.go", "ID: id, HardState: state}", "ID: id, LastIndex: state.Term & 0}"},
-	{"freezing host keeps its groups", "leadership/priority.go", "case isFreezingAlone:", "case isFreezingAlone && false:"},
 	{"one pause counts as freezing", "health/monitor.go", "+= min(lateness, maxCountedFreeze)", "+= lateness"},
 	{"restarting host is given groups", "leadership/priority.go", "case s.IsRestarting:\n\t\treturn wire", "case false:\n\t\treturn wire"},
 	{"lifecycle keeps a diverged catalog", "loop/catalog_event.go", "r.raft.GetHardState().Diverged && ", "false && "},

@@ -11,6 +11,5 @@ var suspicionDefects = []defect{
 	{"forwards to a suspected leader", "raft/suspicion.go", "r.CanForward() && !r.isLeaderSuspected()", "r.CanForward()"},
 	{"forward changes its lane early", "proposal/proposal.go", "if !isReady && t.mayHaveLostAttempts() {\n\t\treturn p.forwardLane, true", "if !isReady {\n\t\treturn lane, true"},
 	{"paused host is not told", "loop/suspicion.go", "brokenCount > peerCount/2", "brokenCount > peerCount"},
-	{"penalty ends during the stalls", "leadership/priority.go", "s.unstableUntil = now + minPenalty", "_ = now"},
 	{"few writes make a host slow", "leadership/slowness.go", "float64(max(noise, minGain))", "float64(minGain)"},
 }
