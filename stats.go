@@ -102,6 +102,8 @@ type Stats struct {
 	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
+	// BatchMemoryBytes is the size of the further entries that are held in shared batches, at most about an eighth of the log memory.
+	BatchMemoryBytes int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts. Concurrent reads of a group share one.
 	QueriedReads int64
 	// SleepingGroups is the number of idle groups that cost this host no heartbeat and no timer. PendingWithdrawals counts
@@ -173,7 +175,8 @@ func (h *Host) Stats() Stats {
 	stats := Stats{
 		Groups: int(h.quota.GroupCount.Load()), Leaders: int(s.Leaders.Load()), LeaderChanges: s.ElectionsWon.Load(),
 		PendingBytes: h.quota.Bytes.Load(), BlockedCallers: h.quota.BlockedCount.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
-		QueriedReads: s.QueriedReads.Load(), SleepingGroups: s.SleepingReplicas.Load(), PendingWithdrawals: s.Withdrawals.Load(),
+		BatchMemoryBytes: s.BatchBytes.Load(),
+		QueriedReads:     s.QueriedReads.Load(), SleepingGroups: s.SleepingReplicas.Load(), PendingWithdrawals: s.Withdrawals.Load(),
 		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		UnsealedSyncs: s.UnsealedSyncs.Load(), OverlappingSyncs: s.OverlappingSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),

@@ -38,6 +38,16 @@ touches each call three times. The followers take 650, the leader 800, and ticks
 Three smaller changes followed: a follower scans a record without filling an `Entry`, the apply item takes over the loop's reference to a call, and the order of forwards is checked
 without a map. With five hosts on one core, in virtual time, their gain together was within the noise.
 
+**Prefetching now gains,** although it [failed before](cache-misses.md): a command on the fast path uses about fifteen known cache lines, and an instruction that does not wait replaces the earlier loads.
+With five hosts on one core in virtual time, both builds sharing that core, two runs each:
+
+| Load | Loop ns for an entry | With prefetching | All CPU time, µs | With prefetching |
+|---|---|---|---|---|
+| 450,000/s on any replica | 6,530, 6,710 | 5,070, 4,960 | 19.8, 19.7 | 18.5, 19.2 |
+| Tenfold, on the leader | 6,710, 7,400 | 5,660, 5,490 | 23.1, 22.7 | 21.4, 20.8 |
+
+Prefetching the requests in the apply worker too made that 15% slower, and was dropped. That version also prefetched nil pointers.
+
 ## What failed
 
 - A pending membership change made its leader leave the fast path in the check that postponed it. The flush entered it again, and the step never ended.

@@ -80,6 +80,7 @@ func listHostValues(s *hostSample) []value {
 		newGauge("disk_capacity_bytes", s.DiskCapacityBytes, "Size of the data directory's volume; 0 if unknown."),
 		newGauge("log_disk_bytes", s.DiskBytes, "Size of the write-ahead log's files."),
 		newGauge("log_memory_bytes", s.LogMemoryBytes, "Size of the entries held in memory."),
+		newGauge("batch_memory_bytes", s.BatchMemoryBytes, "Size of the further entries held in shared batches."),
 		newGauge("queried_reads", s.QueriedReads, "Read requests that wait for the answers of other hosts."),
 		newCounter("unsealed_syncs_total", s.UnsealedSyncs, "Batches of the log that were written only once."),
 		newCounter("overlapping_syncs_total", s.OverlappingSyncs, "Batches of the log that were started before an earlier one had ended."),

@@ -100,3 +100,11 @@ func (q *Queue[T]) ShrinkNow() {
 
 // minShrunkCapacity keeps the small arrays of rarely used queues from being replaced again and again.
 const minShrunkCapacity = 64
+
+// GetNextSlot returns the element that the next Push will probably write, or nil. It is only a hint for a prefetch.
+func (q *Queue[T]) GetNextSlot() *T {
+	if len(q.buffer) == cap(q.buffer) {
+		return nil
+	}
+	return &q.buffer[:len(q.buffer)+1][len(q.buffer)]
+}

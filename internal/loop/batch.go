@@ -38,23 +38,32 @@ func (l *Loop) finishBatches() {
 	}
 }
 
+// slot leads from a record to its replica, and to its handle without a use of the replica.
+type slot struct {
+	replica *replica
+	group   *task.Group
+}
+
 // assignSlot makes applyRecord find the handle of r, which has just started or stopped.
 func (l *Loop) assignSlot(r *replica) {
-	for len(l.groupsBySlot) <= r.raft.GetSlot() {
-		l.groupsBySlot = append(l.groupsBySlot, nil)
+	for len(l.slots) <= r.raft.GetSlot() {
+		l.slots = append(l.slots, slot{})
 	}
-	l.groupsBySlot[r.raft.GetSlot()] = r.group
+	l.slots[r.raft.GetSlot()] = slot{}
+	if r.group != nil {
+		l.slots[r.raft.GetSlot()] = slot{replica: r, group: r.group}
+	}
 }
 
 // applyRecord implements raft.Environment.ApplyRecord. Unless a call may wait for the record, it must not touch the
 // replica, which is not in the CPU cache.
 func (l *Loop) applyRecord(record raft.BypassedRecord) {
 	batch := task.ApplyBatch{
-		Group: l.groupsBySlot[record.Slot], Record: record.Encoding, ReleasedCount: record.ReleasedCount,
+		Group: l.slots[record.Slot].group, Record: record.Encoding, ReleasedCount: record.ReleasedCount,
 	}
 	if len(record.OwnEntries) > 0 {
 		start := len(l.applyItems)
-		l.applyItems = l.running[batch.Group.RunningIndex].calls.ResolveBypassed(l.applyItems, &record)
+		l.applyItems = l.slots[record.Slot].replica.calls.ResolveBypassed(l.applyItems, &record)
 		batch.Items = l.applyItems[start:]
 	}
 	l.output.Applies = append(l.output.Applies, batch)

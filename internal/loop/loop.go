@@ -177,9 +177,9 @@ type Loop struct {
 	// proposing lists the replicas on the fast path that have new commands of this host.
 	proposing []*replica
 	// awake holds the running replicas that do not sleep, and until the next tick some that have stopped.
-	awake        []*replica
-	sleepers     sleepers
-	groupsBySlot []*task.Group // see raft.Replica.GetSlot
+	awake    []*replica
+	sleepers sleepers
+	slots    []slot // see raft.Replica.GetSlot
 
 	peers        *peer.Table
 	calls        proposal.Host
@@ -215,7 +215,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	l := &Loop{config: config, replicas: make(map[wire.GroupID]*replica, len(stored.Groups))}
 	l.environment = raft.Environment{
 		Host: config.Host, ElectionTimeout: config.ElectionTimeout, Limits: config.Limits.Limits,
-		Random: config.Random, Now: now, TicksPerRound: 1, ApplyRecord: l.applyRecord,
+		Random: config.Random, Now: now, TicksPerRound: 1, ApplyRecord: l.applyRecord, PrefetchRecords: l.prefetchRecords,
 	}
 	boot := wire.BootID(l.environment.DrawID())
 	l.environment.Boot = boot
@@ -264,6 +264,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	for i := range input.Frames {
 		l.handleFrame(&input.Frames[i])
 	}
+	l.prefetchSubmissions(input.Submissions)
 	for _, submission := range input.Submissions {
 		l.handleSubmission(submission)
 	}

@@ -22,6 +22,8 @@ type Stats struct {
 	CommitLatency, SyncLatency health.Histogram
 	// MemoryBytes is the size of the entries in memory, and InflightBytes that of the unacknowledged appends.
 	Leaders, MemoryBytes, InflightBytes atomic.Int64
+	// BatchBytes is the size of the entries on the fast path, which MemoryBytes leaves out.
+	BatchBytes atomic.Int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts.
 	QueriedReads atomic.Int64
 	// SleepingReplicas counts those without a Tick, and Withdrawals those that a peer has yet to acknowledge.
@@ -48,6 +50,7 @@ func (l *Loop) publishStats() {
 	s.Steps.Store(l.stepCount)
 	s.ElectionsWon.Store(e.ElectionsWon)
 	s.MemoryBytes.Store(int64(e.MemoryBytes))
+	s.BatchBytes.Store(int64(e.CountBatchBytes()))
 	s.IsWriting.Store(l.disk.isWriting())
 	hasNewLeaderCount := s.Leaders.Swap(int64(e.LeaderCount)) != int64(e.LeaderCount)
 	hasTicked := l.timers.ticks[0].time == e.Now

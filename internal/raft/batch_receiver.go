@@ -38,6 +38,7 @@ type batchReceiver struct {
 
 	// The remaining fields are scratch space.
 	batchDecoder, recordDecoder wire.Decoder
+	committed                   []CommittedRecord
 	excluded                    []byte
 }
 
@@ -326,6 +327,7 @@ func (e *Environment) HandleBatchCommitted(from *Link, m wire.BatchCommitted) {
 // commitRecords passes the committed records of b on. A call's result must not depend on this host's disk, so only a
 // state machine with a database waits until b is durable.
 func (e *Environment) commitRecords(b *receivedBatch) {
+	e.prefetchCommitted(b)
 	isDurable := b.stage == stageDurable
 	for i := range b.records {
 		record := &b.records[i]

@@ -91,6 +91,8 @@ type Environment struct {
 	FlushDue []wire.GroupID
 	// ApplyRecord passes a committed record to its state machine. If it is nil, the host sends no batches.
 	ApplyRecord func(record BypassedRecord)
+	// PrefetchRecords, if set, precedes the calls of ApplyRecord for records.
+	PrefetchRecords func(records []CommittedRecord)
 
 	// lastMessageOffset is where the latest message starts in its buffer.
 	lastMessageOffset int

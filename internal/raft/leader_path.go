@@ -142,6 +142,15 @@ func (r *Replica) DeferEntry(entry *wire.Entry, term uint64, from *Link) bool {
 
 func (w *waitingEntries) getSize() int { return len(w.data) + len(w.entries)*wire.EntryOverheadBytes }
 
+// CountBatchBytes returns the size of the retained batches, and of the entries that wait for one.
+func (e *Environment) CountBatchBytes() int {
+	size := e.receiver.retainedBytes
+	for _, s := range e.sender.chained {
+		size += s.waiting.getSize()
+	}
+	return size
+}
+
 // canDeferTo reports whether memory, disk space and the links' windows are so plentiful that an entry of size bytes needs
 // no check of its group.
 func (r *Replica) canDeferTo(s *stream, size int) bool {

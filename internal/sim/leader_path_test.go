@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,11 +15,24 @@ func (s *script) requireDeferredEntries(count uint64) {
 }
 
 func TestLeaderCommitsOwnAndForwardedCallsOnItsFastPath(t *testing.T) {
-	runBatchScript(t, getBatchSettings(5), func(s *script) {
-		s.waitForSuccess(s.getReplica(1).propose(0), s.getReplica(2).propose(0), s.getReplica(3).propose(0))
-		s.requireDeferredEntries(3)
-		s.waitForSuccess(s.submitRead(4))
-	})
+	for _, hasDatabases := range []bool{false, true} {
+		settings := getBatchSettings(5)
+		settings.hasDatabases = hasDatabases
+		t.Run(fmt.Sprintf("hasDatabases=%t", hasDatabases), func(t *testing.T) {
+			runBatchScript(t, settings, func(s *script) {
+				s.commitBatches(1)
+				s.runFor(commitDelay)
+				earlierCount := s.getBypassedCount()
+				for _, origin := range []wire.HostID{1, 2, 3} {
+					s.commitEntries(origin, 1)
+				}
+				s.runFor(commitDelay)
+				count := s.getBypassedCount() - earlierCount
+				s.require(count == 15, "%d records bypass their replicas, expected 3 on each of 5 hosts", count)
+				s.waitForSuccess(s.submitRead(4))
+			})
+		})
+	}
 }
 
 func TestReadOnAFollowerSeesACommitOnTheLeadersFastPath(t *testing.T) {
@@ -67,5 +82,33 @@ func TestBatchThatNoFollowerGetsIsRepeated(t *testing.T) {
 		for _, link := range s.getRaft(1).GetLinks() {
 			s.require(link.GetInflightBytes() == 0, "%d bytes are in flight to host %d", link.GetInflightBytes(), link.Host)
 		}
+	})
+}
+
+func TestForwardOfAnEarlierTermIsNotDeferred(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		delayed := s.holdMessages(wire.KindForward, 3, 1)
+		c := s.getReplica(3).propose(0)
+		s.waitForFrames(delayed).stop()
+		s.transferLeadership(2)
+		s.waitForSuccess(c)
+		s.startBatches()
+		s.commitBatches(2)
+		s.require(s.getRaft(1).IsOnFastPath(), "the leader is not on its fast path")
+		last := s.getLastIndex(1)
+		s.releaseFrames(delayed)
+		s.runFor(commitDelay)
+		s.require(s.getLastIndex(1) == last, "the last index is %d, expected %d", s.getLastIndex(1), last)
+	})
+}
+
+func TestEntryThatWaitsForABatchPrecedesTheNextOrdinaryOne(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		last := s.getLastIndex(1)
+		c := s.getReplica(1).propose(0)
+		check := s.submitCall(1, request.KindCheckRedundancy) // in the same step, and not on the fast path
+		s.waitUntil(commitDelay, "the result", c.request.IsDone)
+		s.waitForSuccess(c, check)
+		s.require(c.getResult().Index == last+1, "the entry has index %d, expected %d", c.getResult().Index, last+1)
 	})
 }
