@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"reflect"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -90,4 +91,30 @@ func TestRetainIfGenerationFailsOnceTheCallIsReleased(t *testing.T) {
 	if call.RetainIfGeneration(generation) || call.reuse.referenceCount.Load() != 1 {
 		t.Fatalf("the next call was retained, or has %d references", call.reuse.referenceCount.Load())
 	}
+}
+
+// A goroutine that allocates during a garbage collection must first mark part of the heap.
+func TestFewCallersOfABacklogAllocate(t *testing.T) {
+	const callCount = 1024
+	data, held := make([]byte, 200), make([]*Request, 0, callCount)
+	allocatingCount := 0
+	for range callCount {
+		before := countAllocations()
+		r := Acquire()
+		r.Data = data
+		r.CopyData()
+		held = append(held, r)
+		if countAllocations() != before {
+			allocatingCount++
+		}
+	}
+	if allocatingCount > len(held)/16 {
+		t.Errorf("%d of %d calls have allocated, expected about one in %d", allocatingCount, len(held), refillCount)
+	}
+}
+
+func countAllocations() uint64 {
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return stats.Mallocs
 }

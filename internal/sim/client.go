@@ -126,6 +126,8 @@ func (r *replica) newCall(kind request.Kind) *call {
 		lostTimeAtStart: r.process.lostTime - max(0, r.process.pausedUntil-w.now),
 	}
 	c.request.Kind = kind
+	// Calls that wait are then reordered, which must change no outcome.
+	c.request.Priority, c.request.Caller = request.Priority(c.id%3), request.CallerID(c.id%2)
 	c.request.SetListener(c)
 	w.clients.calls = append(w.clients.calls, c)
 	return c

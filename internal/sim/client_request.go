@@ -25,7 +25,7 @@ func (c *call) acquireRequest() {
 		c.replica.process.host.world.fail("P1", "the request of call %d has ended while it was in the pool", c.id)
 	}
 	pooled.Kind, pooled.EntryKind, pooled.Fence = c.request.Kind, c.request.EntryKind, c.request.Fence
-	pooled.Data = c.request.Data
+	pooled.Data, pooled.Priority, pooled.Caller = c.request.Data, c.request.Priority, c.request.Caller
 	pooled.CopyData()
 	c.submitted = pooled
 	pooled.SetListener((*pooledListener)(c))
