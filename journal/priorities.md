@@ -19,3 +19,60 @@ Three cases, each with 300 groups on one-core hosts that the load generator shar
 - `Intake` limits all waiting proposals of a busy host, not only those before the loop.
 - A window that causes most of its host's log aims for ET/128 before the commit. The log has every origin's entries, so
   this also protects the leader from forwarded calls, with no change to the protocol.
+  That limit is the window's recent rate times its target.
+
+## What was tried
+
+Three one-core hosts on a busy machine, one run for each row, so only large differences count. Calm p99 is 15 to 20 ms, except
+in the rows marked †, where other programs raised it to 26 to 68 ms.
+
+**The `remote` flood,** on volumes of 2 ms and 125 MiB/s:
+
+| Step | Other groups' p99, ms | Failed calls of the group's other callers | Flood, /s | Resident MiB |
+|---|---|---|---|---|
+| Before † | 305 | 334 | 13,400 | 464 |
+| Fair queues and limits, and a short target above the host's estimate of the base latency | 241 | 186 | 16,000 | 558 |
+| The base is the window's own least latency | 36 | 0 | 8,600 | 114 |
+| ET/16 of work may wait, not one short window | 79 | 0 | 16,600 | 260 |
+| Slow growth after each shrinking | 32 | 0 | 10,000 | 105 |
+| The limit follows the rate, not single latencies (kept) | 37 | 0 | 17,900 | 206 |
+
+**The embedded flood:**
+
+| Step | Other groups' calls refused on that host | p99 of `remote` calls, ms | Flood, /s |
+|---|---|---|---|
+| Before † | 34% | 485 | 165,000 |
+| Fair queues and limits | 1.3% | 139 | 157,000 |
+| The least latency; small groups pass a limit that has fallen | 0 | 68 | 97,000 |
+| Slow growth | 0 | 40 | 123,000 |
+| The limit follows the rate (kept) | 0 | 48 | 178,000 |
+
+**Blocking callers,** 270,000/s offered after 90,000/s:
+
+| Step | Commits, /s | Failed proposals of jobs | Resident MiB |
+|---|---|---|---|
+| Fair queues; the intake limit is what is in flight plus ET/16 | 50,000 | 7.0% | 502 |
+| That, without the wait of ET/4 | 52,000 | 14.5% | 548 |
+| The limit counts only the flight time from before the overload | 55,000 | 0.4% | 347 |
+| That, without the wait. It also refused 9% of the calm load | 51,000 | 0 | 241 |
+| A wait of ET/16, only above 4,096 blocked callers (kept) | 135,000 | 0 | 376 |
+
+## Wrong guesses
+
+- **That fair queues were the main thing.** They saved the jobs, and little else. In all three cases a controller measured its base
+  under the load that it controlled. The estimated base latency rose from 12 ms to 500 ms and more, and the limits rose with it.
+- **That blocked callers hurt through the garbage collector.** It took 7% of the time. Each hop between the host's goroutines
+  waited 100 ms in Go's run queue, behind the callers. That ends only when the host admits less than its CPU can do.
+- **Deficit round robin between the priorities.** With an `Apply` of 50 ms, the turn of the normal calls took a second, and a job's
+  proposal was refused as late. Priorities now have virtual times, so a job goes next.
+- **That the server's priority is enough.** A renewal waited 0.9 s in its own client, behind `MaxInFlightPerGroup` other requests.
+- A blocking `Propose` was refused before its context had been checked for a fence.
+- An old fault showed in one of 60 runs of a test. Acknowledgements arrived in a burst, one proposal measured 3 ms behind a full
+  window, and the window grew 17-fold. It now at most doubles once it has found the capacity.
+
+## Not done
+
+- A leader appends forwarded calls in the order of their arrival. Their priorities act on their origin alone, whose window keeps
+  the leader's queues short.
+- The intake limit distinguishes groups and priorities, but not callers. While it refuses a group, it refuses all its normal callers.
+- Read barriers share the loop's backlog fairly, but only `MaxPendingBytes` limits them.
