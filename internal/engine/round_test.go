@@ -81,7 +81,10 @@ func TestShortWriteSharesItsFramesWithTheCalls(t *testing.T) {
 		{now: 14900, writeTime: 500, callCount: 100, expectedHolds: holdsWrite, expectedDeadline: 16900},
 		// A round without work ends the hold, and the next call waits for nothing.
 		{now: 16900, expectedDeadline: noDeadline},
-		{now: 16901, callCount: 1, expectedDeadline: noDeadline},
+		{now: 16901, callCount: 100, expectedDeadline: 18901},
+		// Nor does it end the spacing of writes.
+		{now: 18000, isWriteDue: true, expectedHolds: holdsFrames, expectedDeadline: 20000},
+		{now: 18500, writeTime: 500, isWriteDue: true, expectedHolds: holdsWrite, expectedDeadline: 20000},
 	})
 }
 
@@ -90,7 +93,8 @@ func TestSlowWritesHoldNoFramesAndFollowEachOther(t *testing.T) {
 		{now: 10000, writeTime: 5000, isWriteDue: true, callCount: 100, expectedDeadline: 12000},
 		{now: 12000, callCount: 100, expectedDeadline: 14000},
 		{now: 14000, callCount: 100, expectedDeadline: 16000},
-		{now: 15000, writeTime: 5000, isWriteDue: true, callCount: 100, expectedDeadline: 17000},
+		{now: 15000, writeTime: 5000, callCount: 100, expectedDeadline: 17000},
+		{now: 16000, isWriteDue: true, expectedHolds: holdsFrames, expectedDeadline: 17000},
 	})
 }
 

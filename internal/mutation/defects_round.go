@@ -7,7 +7,7 @@ var roundDefects = []defect{
 	{"pause counts as a lasting queue", "hold/queue.go", "min(mean-m.floor, maxQueueSample)", "mean - m.floor"},
 	{"slow write holds frames", "engine/round.go", "case r.writeCount > 0 && r.writeTime < r.interval:", "case r.writeCount > 0:"},
 	{"round writes twice", "engine/round.go", "Write: r.isWriteEarly(now)", "Write: false"},
-	{"round without work delays the next", "engine/round.go", "!demand.HasSentData", "false"},
+	{"round without frames ends the spacing of writes", "engine/round.go", "!demand.HasSentData", "false"},
 	{"held calls outlast their round", "engine/inbox.go", "len(b.filling.input.Submissions) > 0", "false"},
 }
 

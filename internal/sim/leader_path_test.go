@@ -57,9 +57,12 @@ func TestLeaderWithASlowDiskAppliesFromItsFastPath(t *testing.T) {
 
 func TestLeaderCountsEachAnswerToItsBatchOnce(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		s.commitBatches(2)
+		s.waitForHeartbeats()
 		others, repeated := s.holdAcknowledgements(1, 3, 4, 5), s.holdAcknowledgements(1, 2)
 		c := s.getReplica(1).propose(0)
 		frames := s.waitForFrames(repeated).stop().frames
+		s.requireDeferredEntries(1)
 		for range 3 {
 			s.deliverFrames(frames...)
 		}
