@@ -50,6 +50,8 @@ Prefetching the requests in the apply worker too made that 15% slower, and was d
 
 ## What failed
 
+- Letting records bypass a replica on which reads wait. In a profile of nine real hosts, expansions were 8% of the loop's time. But each apply then causes a flush, and with three
+  reads for each write the loop's time did not change (98 and 90 µs for a write, against 100 and 90).
 - A pending membership change made its leader leave the fast path in the check that postponed it. The flush entered it again, and the step never ended.
 - The first version limited deferred entries only by the link's window. A script showed that a silent follower was sent more than its group's window.
 

@@ -37,7 +37,10 @@ func TestLeaderCommitsOwnAndForwardedCallsOnItsFastPath(t *testing.T) {
 
 func TestReadOnAFollowerSeesACommitOnTheLeadersFastPath(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.commitBatches(2)
+		s.waitForHeartbeats()
 		s.deferEntry(3)
+		s.requireDeferredEntries(1)
 		read := s.submitRead(3)
 		s.waitForSuccess(read)
 		s.require(read.getResult().Index == s.getLastIndex(1), "the read has index %d", read.getResult().Index)
