@@ -42,6 +42,7 @@ func TestReadOnAFollowerSeesACommitOnTheLeadersFastPath(t *testing.T) {
 		s.deferEntry(3)
 		s.requireDeferredEntries(1)
 		read := s.submitRead(3)
+		s.waitUntil(commitDelay, "the read's result", read.request.IsDone)
 		s.waitForSuccess(read)
 		s.require(read.getResult().Index == s.getLastIndex(1), "the read has index %d", read.getResult().Index)
 	})
