@@ -17,6 +17,14 @@ func authorizeWorker[T string | []byte](callerID string, worker T) error {
 		access.ErrForbidden, string(worker), callerID)
 }
 
+// refuseNamedWorker refuses an action that concerns other workers, if the caller's certificate names one.
+func refuseNamedWorker(callerID, action string) error {
+	if callerID == "" {
+		return nil
+	}
+	return fmt.Errorf("%w: the client's certificate names worker %q, which may not %s", access.ErrForbidden, callerID, action)
+}
+
 // mayReadSpec is false if the caller's certificate names a worker, and task has a spec that is not assigned to that one.
 // Such a read is refused: a worker that got an empty spec instead could run it.
 func mayReadSpec(callerID string, task *Task) bool {
@@ -38,7 +46,12 @@ func authorizeRequest(caller *remote.Caller, request remote.Request) error {
 		if err != nil {
 			return err
 		}
+		if command.Kind == CancelTask {
+			return refuseNamedWorker(caller.WorkerID, "cancel a task")
+		}
 		return authorizeWorker(caller.WorkerID, command.Worker)
+	case isListing(request.Data):
+		return refuseNamedWorker(caller.WorkerID, "list a group")
 	case getOperation(request.Data) == OperationGetWorker:
 		return authorizeWorker(caller.WorkerID, request.Data[1:])
 	}

@@ -114,7 +114,7 @@ func NewClient(config ClientConfig) (*Client, error) {
 				return
 			}
 			request := decodeRequest(&attempt.Request)
-			if request.Operation == operationGetLeaseClock {
+			if request.Operation >= operationGetLeaseClock {
 				return
 			}
 			config.ObserveAttempt(Attempt{

@@ -21,16 +21,18 @@ const (
 	CodeMalformed
 	CodeWorkerConflict
 	CodeStaleLeaseClock
+	CodeTaskEnded
 )
 
 // The errors that Code.Err returns.
 var (
 	ErrWorkerNotFound  = errors.New("the worker is not registered, or its lease expired")
-	ErrWorkerConflict  = errors.New("the worker has another capacity; to change it, pass its current renewal index")
+	ErrWorkerConflict  = errors.New("to change the worker's capacity or to deregister it, pass its current renewal index")
 	ErrTaskNotFound    = errors.New("the task was not submitted, or it finished and was collected")
 	ErrTaskConflict    = errors.New("a task with this ID and a different spec exists")
 	ErrTaskNotAssigned = errors.New("the task is not assigned to this worker, or not in this attempt")
 	ErrStaleLeaseClock = errors.New("the command's lease clock is more than one lease old, or ahead of the group's")
+	ErrTaskEnded       = errors.New("the task has finished or failed")
 	ErrGroupFull       = fmt.Errorf("the group is at its limit of %d workers, %d tasks or %d bytes of specs",
 		MaxWorkersPerGroup, MaxTasksPerGroup, int64(MaxSpecBytesPerGroup))
 )
@@ -54,6 +56,8 @@ func (c Code) Err() error {
 		return ErrGroupFull
 	case CodeStaleLeaseClock:
 		return ErrStaleLeaseClock
+	case CodeTaskEnded:
+		return ErrTaskEnded
 	case CodeMalformed:
 		return ErrInvalidRequest
 	default:

@@ -20,7 +20,7 @@ var ErrInvalidRequest = remote.ErrInvalidRequest
 // CommandKind is the first byte of an encoded command.
 type CommandKind uint8
 
-// Clients issue the first four kinds, and leader jobs the others. The values are stored in the log.
+// Clients issue the first four and the last four kinds, and leader jobs the others. The values are stored in the log.
 const (
 	RegisterWorker CommandKind = iota + 1
 	RenewLease
@@ -32,17 +32,21 @@ const (
 	EnablePreconditions
 	// leaseClockPrefix precedes a lease clock and a client command. It is never the Kind of a Command.
 	leaseClockPrefix
+	CancelTask
+	DeregisterWorker
+	FailTask
+	SubmitLimitedTask
 )
 
 // IsJobCommand reports whether only a leader job may issue commands of this kind.
-func (k CommandKind) IsJobCommand() bool { return k >= AdvanceLeaseClock }
+func (k CommandKind) IsJobCommand() bool { return k >= AdvanceLeaseClock && !k.isLifecycleCommand() }
 
 // Command is a decoded log entry. Its slices alias the entry's data.
 type Command struct {
 	Kind     CommandKind
 	Capacity uint16 // RegisterWorker
-	Worker   []byte // RegisterWorker, RenewLease, FinishTask
-	Task     []byte // SubmitTask, FinishTask
+	Worker   []byte // RegisterWorker, RenewLease, FinishTask, FailTask, DeregisterWorker
+	Task     []byte // the commands for one task
 	Payload  []byte // the payload of RenewLease, or the spec of SubmitTask
 	// JobTerm is the term of the job that issued a job command. Term fencing makes it equal to the entry's term.
 	JobTerm uint64
@@ -54,6 +58,7 @@ type Command struct {
 	isUnconditional bool
 	hasLeaseClock   bool
 	hasAttemptField bool
+	attemptLimit    uint16 // SubmitLimitedTask
 	renewalIndex    uint64 // RegisterWorker: the worker's renewal index at which Capacity may replace another
 	clock           uint64 // AdvanceLeaseClock, or a command with hasLeaseClock
 	items           []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
@@ -140,6 +145,8 @@ func DecodeCommand(data []byte) (Command, error) {
 		if err = validateID("task", command.Task); err == nil {
 			err = validateID("worker", command.Worker)
 		}
+	case CancelTask, DeregisterWorker, FailTask, SubmitLimitedTask:
+		err = command.decodeLifecycleFields(&reader)
 	case AdvanceLeaseClock:
 		command.JobTerm, command.clock = reader.readNumber(), reader.readNumber()
 	case EnablePreconditions:

@@ -36,6 +36,8 @@ var errorKinds = []errorKind{
 	{ErrWorkerConflict, "worker_conflict", http.StatusConflict},
 	{ErrStaleLeaseClock, "stale_lease_clock", http.StatusPreconditionFailed},
 	{errPreconditionRequired, "precondition_required", http.StatusPreconditionRequired},
+	{ErrTaskEnded, "task_ended", http.StatusConflict},
+	{termraft.ErrUpgradeNotFinalized, "upgrade_not_finalized", http.StatusConflict},
 	{termraft.ErrDiskFull, "disk_full", http.StatusInsufficientStorage},
 }
 

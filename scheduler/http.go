@@ -36,6 +36,11 @@ func (s *Service) NewHTTPHandler() http.Handler {
 		"GET /v1/groups/{group}/workers/{worker}":        (*httpCall).getWorker,
 		"PUT /v1/groups/{group}/tasks/{task}":            (*httpCall).submitTask,
 		"POST /v1/groups/{group}/tasks/{task}/finish":    (*httpCall).finishTask,
+		"POST /v1/groups/{group}/tasks/{task}/fail":      (*httpCall).failTask,
+		"DELETE /v1/groups/{group}/tasks/{task}":         (*httpCall).cancelTask,
+		"DELETE /v1/groups/{group}/workers/{worker}":     (*httpCall).deregisterWorker,
+		"GET /v1/groups/{group}/tasks":                   (*httpCall).listTasks,
+		"GET /v1/groups/{group}/workers":                 (*httpCall).listWorkers,
 		"GET /v1/groups/{group}/tasks/{task}":            (*httpCall).getTask,
 		"GET /v1/groups/{group}/tasks/{task}/spec":       (*httpCall).getSpec,
 	} {
@@ -116,6 +121,9 @@ func (c *httpCall) submitTask() error {
 	if err != nil {
 		return err
 	}
+	if limitText := c.request.URL.Query().Get("attempt_limit"); limitText != "" {
+		return c.submitLimitedTask(limitText, spec)
+	}
 	prefix, err := c.encodeLeaseClock()
 	if err != nil {
 		return err
@@ -123,14 +131,20 @@ func (c *httpCall) submitTask() error {
 	return c.proposeCommand(AppendSubmitTask(prefix, c.task, spec))
 }
 
-func (c *httpCall) finishTask() error {
+// readWorker returns the worker that the request's body names.
+func (c *httpCall) readWorker() (string, error) {
 	var body struct {
 		Worker string `json:"worker"`
 	}
 	if err := decodeBody(c, &body); err != nil {
-		return err
+		return "", err
 	}
-	if err := c.checkWorker(body.Worker); err != nil {
+	return body.Worker, c.checkWorker(body.Worker)
+}
+
+func (c *httpCall) finishTask() error {
+	worker, err := c.readWorker()
+	if err != nil {
 		return err
 	}
 	prefix, err := c.encodeLeaseClock()
@@ -144,7 +158,7 @@ func (c *httpCall) finishTask() error {
 	if !isEnforced {
 		attempt = 0
 	}
-	return c.proposeCommand(AppendFinishAttempt(prefix, c.task, body.Worker, attempt))
+	return c.proposeCommand(AppendFinishAttempt(prefix, c.task, worker, attempt))
 }
 
 func (c *httpCall) proposeCommand(command []byte) error {

@@ -17,7 +17,7 @@ func decodeKind(data []byte) CommandKind { return readBounded[CommandKind](&fiel
 
 // acceptsLeaseClock reports whether a late duplicate of this kind of command could revive a worker or a task.
 func (k CommandKind) acceptsLeaseClock() bool {
-	return k == RegisterWorker || k == SubmitTask || k == FinishTask
+	return k == RegisterWorker || k == SubmitTask || k == FinishTask || k.isLifecycleCommand()
 }
 
 // appendLeaseClock appends the prefix that makes the following command conditional on clock.
@@ -39,6 +39,8 @@ func TrimLeaseClock(data []byte) []byte {
 // after more ticks than that. A clock from the future is refused too, because it would stay valid for longer.
 func (s *state) checkLeaseClock(command *Command) Code {
 	switch {
+	case !s.hasPreconditions && command.Kind.isLifecycleCommand(): // a client repeats it until that entry has committed
+		return CodeStaleLeaseClock
 	case !s.hasPreconditions && (command.hasLeaseClock || command.hasAttemptField):
 		return CodeMalformed
 	case command.hasLeaseClock && (command.clock > s.clock || s.haveLeasesElapsed(command.clock, 1)):

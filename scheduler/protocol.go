@@ -17,6 +17,8 @@ const (
 	OperationGetWorker
 	OperationGetTask
 	operationGetLeaseClock
+	operationListTasks
+	operationListWorkers
 )
 
 // extendedQueryFlag in the first byte of a query adds the lease clock and the attempts to its value. Hosts of a release
@@ -84,6 +86,9 @@ func (s *Service) validateRequest(operation remote.Operation, data []byte) error
 		return validateQuery(data)
 	}
 	err := validateClientCommand(data)
+	if err == nil && decodeKind(TrimLeaseClock(data)).isLifecycleCommand() && !s.host.IsUpgradeFinalized() {
+		return termraft.ErrUpgradeNotFinalized
+	}
 	if err == nil && operation == remote.OperationProposeIdempotent && s.host.IsUpgradeFinalized() {
 		return requireLeaseClock(data)
 	}
@@ -94,7 +99,7 @@ func validateQuery(query []byte) error {
 	switch {
 	case len(query) == 0:
 		return fmt.Errorf("%w: the query is empty", ErrInvalidRequest)
-	case Operation(query[0]) == operationGetLeaseClock && len(query) == 1:
+	case Operation(query[0]) == operationGetLeaseClock && len(query) == 1, isListing(query) && len(query) <= 1+MaxIDBytes:
 		return nil
 	case getOperation(query) == OperationGetWorker:
 		return validateID("worker", query[1:])
@@ -135,6 +140,9 @@ func (q querier) Query(query []byte) (remote.Value, error) { return q.QueryAs(&r
 func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, error) {
 	if Operation(query[0]) == operationGetLeaseClock {
 		return encodeValue(CodeOK, q.state.getEncodedClock()), nil
+	}
+	if isListing(query) {
+		return encodeValue(CodeOK, q.state.encodePage(query)), nil
 	}
 	var data []byte
 	isExtended := isExtendedQuery(query)

@@ -19,6 +19,8 @@ const (
 	recordWorker
 	recordTask
 	recordEnd
+	// recordLimitedTask is a recordTask with an attempt limit and a failure count, of which one is not zero.
+	recordLimitedTask
 )
 
 // Snapshot copies the two arenas. IDs and specs are immutable, so the copy shares them.
@@ -55,6 +57,9 @@ func (s *replicatedState) writeTasks(writer *snapshotWriter, tasks list) {
 		numbers := []uint64{recordTask, uint64(task.state), task.finishClock, uint64(task.specChecksum), task.attempt}
 		if !s.hasPreconditions {
 			numbers = numbers[:len(numbers)-1]
+		} else if task.attemptLimit != 0 || task.failureCount != 0 {
+			numbers[0] = recordLimitedTask
+			numbers = append(numbers, uint64(task.attemptLimit), uint64(task.failureCount))
 		}
 		writer.writeRecord(task.id, task.worker, task.spec, numbers...)
 	}
@@ -128,8 +133,8 @@ func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error
 			id: id, renewalIndex: reader.readNumber(), renewalClock: reader.readNumber(),
 			capacity: readBounded[uint16](&reader),
 		})
-	case kind == recordTask && s.taskSlots[id] == 0:
-		s.restoreTask(&reader, id, workerID)
+	case (kind == recordTask || kind == recordLimitedTask) && s.taskSlots[id] == 0:
+		s.restoreTask(&reader, id, workerID, kind)
 	case kind != recordEnd:
 		reader.fail()
 	}
@@ -139,7 +144,7 @@ func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error
 	return kind == recordEnd, nil
 }
 
-func (s *state) restoreTask(reader *fieldReader, id, workerID string) {
+func (s *state) restoreTask(reader *fieldReader, id, workerID string, kind uint64) {
 	task := taskRecord{
 		id: id, worker: workerID, state: readBounded[TaskState](reader), finishClock: reader.readNumber(),
 		specChecksum: readBounded[uint32](reader),
@@ -147,11 +152,14 @@ func (s *state) restoreTask(reader *fieldReader, id, workerID string) {
 	if s.hasPreconditions {
 		task.attempt = reader.readNumber()
 	}
+	if kind == recordLimitedTask {
+		task.attemptLimit, task.failureCount = readBounded[uint16](reader), readBounded[uint16](reader)
+	}
 	task.spec = bytes.Clone(reader.readRest())
 	switch workerSlot := s.workerSlots[workerID]; {
 	case task.state == TaskPending:
 		s.insertTask(&s.pendingTasks, task)
-	case task.state == TaskFinished:
+	case task.state >= TaskFinished && task.state <= TaskFailed:
 		s.insertTask(&s.finishedTasks, task)
 	case task.state == TaskAssigned && workerSlot != 0:
 		s.insertTask(&s.workers.get(workerSlot).tasks, task)

@@ -41,7 +41,13 @@ type taskRecord struct {
 	finishClock  uint64
 	attempt      uint64 // see Task.Attempt
 	specChecksum uint32 // detects the reuse of an ID, also after spec is dropped
-	state        TaskState
+	// attemptLimit is 0 for DefaultAttemptLimit.
+	attemptLimit, failureCount uint16
+	state                      TaskState
+}
+
+func (t *taskRecord) describe() Task {
+	return Task{ID: t.id, State: t.state, Worker: t.worker, Attempt: t.attempt, FailureCount: t.failureCount, Spec: t.spec}
 }
 
 // replicatedState is what a snapshot holds. It is a function of the log alone.
@@ -53,7 +59,7 @@ type replicatedState struct {
 	tasks         arena[taskRecord]
 	renewalOrder  list // all workers, least recently renewed first
 	pendingTasks  list
-	finishedTasks list // in order of finishClock
+	finishedTasks list // and the canceled and failed ones, in order of finishClock
 	// hasPreconditions says that EnablePreconditions has been applied.
 	hasPreconditions bool
 }
@@ -86,10 +92,14 @@ func (s *state) applyCommand(command *Command, index uint64) Code {
 		return s.registerWorker(command, index)
 	case RenewLease:
 		return s.renewLease(s.workerSlots[string(command.Worker)], index)
-	case SubmitTask:
-		return s.submitTask(command.Task, command.Payload)
-	case FinishTask:
-		return s.finishTask(command)
+	case SubmitTask, SubmitLimitedTask:
+		return s.submitTask(command.Task, command.Payload, command.attemptLimit)
+	case FinishTask, FailTask:
+		return s.endAttempt(command)
+	case CancelTask:
+		return s.cancelTask(command.Task)
+	case DeregisterWorker:
+		return s.deregisterWorker(command)
 	case EnablePreconditions:
 		s.hasPreconditions = true
 	case AdvanceLeaseClock:
@@ -158,7 +168,7 @@ func (s *state) removeAvailability(worker *workerRecord) {
 	}
 }
 
-func (s *state) submitTask(id, spec []byte) Code {
+func (s *state) submitTask(id, spec []byte, attemptLimit uint16) Code {
 	checksum := crc32.ChecksumIEEE(spec)
 	if taskSlot := s.taskSlots[string(id)]; taskSlot != 0 {
 		if s.tasks.get(taskSlot).specChecksum != checksum {
@@ -171,7 +181,7 @@ func (s *state) submitTask(id, spec []byte) Code {
 	}
 	// The clone releases the log buffer that spec shares with other entries.
 	s.insertTask(&s.pendingTasks,
-		taskRecord{id: string(id), spec: bytes.Clone(spec), specChecksum: checksum, state: TaskPending})
+		taskRecord{id: string(id), spec: bytes.Clone(spec), specChecksum: checksum, attemptLimit: attemptLimit, state: TaskPending})
 	return CodeOK
 }
 
@@ -181,7 +191,7 @@ func (s *state) insertTask(target *list, task taskRecord) {
 	s.taskHash += task.computeHash()
 }
 
-func (s *state) finishTask(command *Command) Code {
+func (s *state) endAttempt(command *Command) Code {
 	taskSlot := s.taskSlots[string(command.Task)]
 	if taskSlot == 0 {
 		return CodeTaskNotFound
@@ -190,13 +200,13 @@ func (s *state) finishTask(command *Command) Code {
 	if task.worker != string(command.Worker) || command.HasAttempt && command.Attempt != task.attempt {
 		return CodeTaskNotAssigned
 	}
-	if task.state == TaskAssigned {
-		workerSlot := s.workerSlots[task.worker]
-		s.tasks.move(&s.workers.get(workerSlot).tasks, &s.finishedTasks, taskSlot)
-		s.updateAvailability(workerSlot)
-		s.specBytes -= int64(len(task.spec))
-		task.spec = nil
-		s.setTaskState(task, TaskFinished, task.worker, task.attempt, s.clock)
+	switch isFinish := command.Kind == FinishTask; {
+	case task.state == TaskAssigned && isFinish:
+		s.endTask(taskSlot, TaskFinished)
+	case task.state == TaskAssigned:
+		s.failAttempt(taskSlot)
+	case isFinish && task.state != TaskFinished, !isFinish && task.state != TaskFailed: // otherwise it is a duplicate
+		return CodeTaskNotAssigned
 	}
 	return CodeOK
 }

@@ -40,7 +40,8 @@ func (w *workerRecord) computeHash() uint64 {
 
 func (t *taskRecord) computeHash() uint64 {
 	content := uint64(hashID(t.worker))<<32 | uint64(t.specChecksum)
-	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state))
+	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state)) +
+		uint64(hashID(t.id)|1)*(uint64(t.attemptLimit)<<16|uint64(t.failureCount))
 }
 
 // setTaskState changes the replicated fields of task, and emits the end or the start of its assignment.

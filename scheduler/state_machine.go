@@ -12,14 +12,16 @@ import (
 // TaskState is the stage of a task's life cycle.
 type TaskState uint8
 
-// A task returns from TaskAssigned to TaskPending when its worker's lease expires.
+// A task returns from TaskAssigned to TaskPending when its worker's lease expires, or an attempt fails.
 const (
 	TaskPending TaskState = iota + 1
 	TaskAssigned
 	TaskFinished
+	TaskCanceled
+	TaskFailed
 )
 
-// String returns "pending", "assigned" or "finished".
+// String returns "pending", "assigned", "finished", "canceled" or "failed".
 func (s TaskState) String() string {
 	switch s {
 	case TaskPending:
@@ -28,6 +30,10 @@ func (s TaskState) String() string {
 		return "assigned"
 	case TaskFinished:
 		return "finished"
+	case TaskCanceled:
+		return "canceled"
+	case TaskFailed:
+		return "failed"
 	default:
 		return fmt.Sprintf("TaskState(%d)", uint8(s))
 	}
@@ -54,7 +60,9 @@ type Task struct {
 	// Attempt identifies the assignment to Worker. It is the log index of that assignment, so a later task with the same
 	// ID does not repeat it. It is 0 for a pending task, and for an assignment from before the upgrade was finalized.
 	Attempt uint64
-	// Spec is empty for a finished task. It must not be modified.
+	// FailureCount counts the attempts that have failed. [Client.GetTask] leaves it 0; use [Client.ListTasks].
+	FailureCount uint16
+	// Spec is empty for a task that has ended. It must not be modified.
 	Spec []byte
 }
 
@@ -163,8 +171,7 @@ func (m *StateMachine) GetTask(id string) (Task, bool) {
 	if taskSlot == 0 {
 		return Task{}, false
 	}
-	record := m.state.tasks.get(taskSlot)
-	return Task{ID: record.id, State: record.state, Worker: record.worker, Attempt: record.attempt, Spec: record.spec}, true
+	return m.state.tasks.get(taskSlot).describe(), true
 }
 
 // GetSummary returns the group's counts.

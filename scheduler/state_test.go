@@ -200,7 +200,17 @@ func TestRenewalDoesNotAllocate(t *testing.T) {
 
 func generateCommand(random *rand.Rand, r *testReplica) []byte {
 	worker, task := fmt.Sprint("w", random.IntN(20)), fmt.Sprint("t", random.IntN(200))
-	switch random.IntN(7) {
+	switch random.IntN(10) {
+	case 7:
+		assigned, _ := r.GetTask(task)
+		return AppendFailAttempt(nil, task, assigned.Worker, assigned.Attempt)
+	case 8:
+		return AppendSubmitLimitedTask(nil, task, 1+uint16(random.IntN(2)), nil)
+	case 9:
+		current, _ := r.GetWorker(worker)
+		return [][]byte{
+			AppendCancelTask(nil, task), AppendDeregisterWorker(nil, worker, current.RenewalIndex), appendJobHeader(nil, EnablePreconditions, 1),
+		}[random.IntN(3)]
 	case 0:
 		current, _ := r.GetWorker(worker)
 		return AppendUpdateWorker(nil, worker, uint16(random.IntN(5)), current.RenewalIndex-uint64(random.IntN(2)))
