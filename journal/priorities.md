@@ -35,7 +35,9 @@ in the rows marked †, where other programs raised it to 26 to 68 ms.
 | The base is the window's own least latency | 36 | 0 | 8,600 | 114 |
 | ET/16 of work may wait, not one short window | 79 | 0 | 16,600 | 260 |
 | Slow growth after each shrinking | 32 | 0 | 10,000 | 105 |
-| The limit follows the rate, not single latencies (kept) | 37 | 0 | 17,900 | 206 |
+| The limit follows the rate, not single latencies | 37 | 0 | 17,900 | 206 |
+| A queue of the least latency or ET/160, instead of 1.5 times that or ET/128 | 73 | 18 | 9,900 | 121 |
+| The least latency rises only after ET/4 without a queue (kept) | 26 | 0 | 15,600 | 139 |
 
 **The embedded flood:**
 
@@ -45,7 +47,9 @@ in the rows marked †, where other programs raised it to 26 to 68 ms.
 | Fair queues and limits | 1.3% | 139 | 157,000 |
 | The least latency; small groups pass a limit that has fallen | 0 | 68 | 97,000 |
 | Slow growth | 0 | 40 | 123,000 |
-| The limit follows the rate (kept) | 0 | 48 | 178,000 |
+| The limit follows the rate | 0 | 48 | 178,000 |
+| The shorter queue | 0 | 58 | 110,000 |
+| The least latency rises only after ET/4 (kept) | 0 | 31 | 197,000 |
 
 **Blocking callers,** 270,000/s offered after 90,000/s:
 
@@ -63,6 +67,8 @@ in the rows marked †, where other programs raised it to 26 to 68 ms.
   under the load that it controlled. The estimated base latency rose from 12 ms to 500 ms and more, and the limits rose with it.
 - **That blocked callers hurt through the garbage collector.** It took 7% of the time. Each hop between the host's goroutines
   waited 100 ms in Go's run queue, behind the callers. That ends only when the host admits less than its CPU can do.
+- **That one unqueued commit measures the base.** A pause at that moment switched the short target off, and the flood then kept the
+  latency high. One run with five hosts had a p99 of 1 s and 245 new terms, which fits that but was not traced.
 - **Deficit round robin between the priorities.** With an `Apply` of 50 ms, the turn of the normal calls took a second, and a job's
   proposal was refused as late. Priorities now have virtual times, so a job goes next.
 - **That the server's priority is enough.** A renewal waited 0.9 s in its own client, behind `MaxInFlightPerGroup` other requests.

@@ -31,10 +31,7 @@ type logShare struct {
 	windowBytes, groupBytes, hostBytes float64
 	// takenBytes is such a sum of proposalSize.
 	takenBytes float64
-	// leastLatency is the least commit latency since the last proposal that the window has not queued behind others. The
-	// host's estimates of the base latency would not do, because a flood raises them. If the base has really risen, the
-	// window shrinks until it has measured it again.
-	leastLatency time.Duration
+	least      leastLatency
 	// limitBytes is the last limit of limitByShare, or zero if it has set none.
 	limitBytes int
 }
@@ -53,18 +50,16 @@ func (s *logShare) countProposal(size int) {
 func (w *Window) limitByShare(now, electionTimeout time.Duration, c *Completion, limitBytes int) int {
 	s, floorBytes := &w.logShare, max(unqueuedBytes, c.Size)
 	isUnqueued := int(c.Usage.WindowBytes) <= floorBytes+c.Size && s.limitBytes <= floorBytes
-	if isUnqueued || c.CommitLatency < s.leastLatency {
-		s.leastLatency = c.CommitLatency
-	}
+	s.least.recordCommit(now, electionTimeout, c, isUnqueued)
 	w.queueBytes, s.limitBytes = 0, 0
 	usualDelay := electionTimeout / queueingDelayDivisor
 	weight := s.computeWeight(now, electionTimeout, c.Index, w.Host.LogBytes)
 	// On long links and slow disks, the usual delay adds little, and a burst needs the usual growth of its window.
-	if weight == 1 || !c.HasOtherGroups || s.leastLatency > usualDelay/2 {
+	if weight == 1 || !c.HasOtherGroups || s.least.value > usualDelay/2 {
 		return limitBytes
 	}
 	// A proposal that just misses a write takes over twice the least latency, without any queue.
-	target := s.leastLatency + max(time.Duration(weight*float64(usualDelay)), s.leastLatency*3/2)
+	target := s.least.value + max(time.Duration(weight*float64(usualDelay)), s.least.value*3/2)
 	bytesPerNanosecond := s.takenBytes / float64(electionTimeout/shareDurationDivisor)
 	s.limitBytes = max(int(bytesPerNanosecond*float64(target)), floorBytes)
 	w.queueBytes = int(bytesPerNanosecond * float64(usualDelay))
