@@ -52,3 +52,8 @@ In-process callers on the host with the slow `Apply` still fail, since their res
 - Once a host needed only half a core, that quota went unnoticed in two runs of three, at a p99 of 40 to 50 ms against a calm 13 to 20: a pause
   of 25 ms in each period adds 3 ms to the mean wait. Half of the period's longest pause now counts too. The host then handed over in three runs
   of three, and got no group back, at a p99 of 12 to 19 ms. Five equal quotas in different phases caused no election.
+
+## Penalties that add up
+
+On nine machines with up to 60% of CPU steal, five hosts led nothing. Each had been slow at some time, and relapses had doubled its penalty.
+While most hosts have a penalty, one now ends 3 s after the last verdict.

@@ -50,6 +50,8 @@ type PriorityTracker struct {
 	// residualWaitTest finds the smaller wait that remains once a late host has handed over its groups.
 	residualWaitTest sustainedTest
 	wasLate          bool
+	// slowAt is the time of the last verdict.
+	slowAt time.Duration
 	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
 	unstableUntil time.Duration
 }
@@ -141,8 +143,14 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	case isFreezingAlone:
 		s.slowness = Slowness{"a frame waits for the event loop for", wait}
 	default:
+		// Hosts that were slow at different times must not leave all groups to a minority, which that would overload.
+		if 2*(sample.PenalizedPeerCount+1) > sample.PeerCount+1 && now-s.slowAt >= minPenalty {
+			s.slow.until, s.unstableUntil = min(s.slow.until, now), min(s.unstableUntil, now)
+			s.reportedSlow.until = min(s.reportedSlow.until, now)
+		}
 		return
 	}
+	s.slowAt = now
 	s.reportedSlow.extend(now, s.ElectionTimeout)
 	if !s.IgnoresSlowness {
 		s.slow = s.reportedSlow

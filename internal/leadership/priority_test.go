@@ -68,3 +68,28 @@ func TestFreezingHostHandsOverOnlyIfItsPeersDoNotFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestLongPenaltyEndsWhileMostHostsHaveOne(t *testing.T) {
+	const period = 100 * time.Millisecond
+	for penalizedCount, expected := range map[int]wire.Priority{3: wire.PrioritySlow, 4: wire.PriorityNormal} {
+		tracker, now := PriorityTracker{ElectionTimeout: time.Second}, time.Hour
+		runPeriods := func(duration, applyTime time.Duration, penalizedCount int) {
+			for end := now + duration; now < end; now += period {
+				tracker.Update(now, &health.Sample{
+					Elapsed: period, PeerCount: 8, PenalizedPeerCount: penalizedCount, ApplyTime: health.Comparison{Own: applyTime, Count: 8},
+				})
+			}
+		}
+		for range 3 { // each relapse doubles the penalty
+			runPeriods(20*time.Second, 0, 0)
+			runPeriods(5*time.Second, 10*time.Millisecond, penalizedCount)
+			if priority, _ := tracker.GetPriority(now); priority != wire.PrioritySlow {
+				t.Fatalf("a host that is slow beside %d penalized peers has the priority %v", penalizedCount, priority)
+			}
+		}
+		runPeriods(minPenalty+time.Second, 0, penalizedCount)
+		if priority, _ := tracker.GetPriority(now); priority != expected {
+			t.Errorf("a recovered host beside %d penalized peers of 8 has the priority %v, expected %v", penalizedCount, priority, expected)
+		}
+	}
+}
