@@ -88,6 +88,13 @@ func TestShortWriteSharesItsFramesWithTheCalls(t *testing.T) {
 	})
 }
 
+func TestSlowWriteThatStartsWithinARoundDoesNotProlongIt(t *testing.T) {
+	checkRoundSteps(t, []roundStep{
+		{now: 10000, writeTime: 5000, callCount: 100, expectedDeadline: 12000},
+		{now: 11000, isWriteDue: true, expectedHolds: loop.Holds{Frames: true}, expectedDeadline: 12000},
+	})
+}
+
 func TestSlowWritesHoldNoFramesAndFollowEachOther(t *testing.T) {
 	checkRoundSteps(t, []roundStep{
 		{now: 10000, writeTime: 5000, isWriteDue: true, callCount: 100, expectedDeadline: 12000},

@@ -4,7 +4,7 @@ var engineDefects = []defect{
 	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"database is not synced after a restore", "apply/snapshot.go", "if err == nil && m.Database != nil {", "if false {"},
 	{"failed write is not repeated", "engine/writer.go", "&& !e.sleep(backoff)", ""},
-	{"failed write is reported as durable", "engine/writer.go", "postResult(err)", "postResult(nil)"},
+	{"failed write is reported as durable", "engine/writer.go", "postResult(err)", "postResult(nil)\n_ = err"},
 	{"backoff of writes has no bound", "engine/writer.go", "min(2*backoff, maxDiskBackoff.ToDuration(timeout))", "8 * backoff"},
 	{"idle throttle saves bandwidth", "engine/disk.go", "max(t.freeAt, now-20*time.Millisecond)", "t.freeAt"},
 	{"freed space is reported late", "engine/engine.go", "task.HasRemovedFile(work)", "false"},

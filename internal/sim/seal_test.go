@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -16,6 +17,7 @@ import (
 func drawTailLossSettings(random *rand.Rand) settings {
 	s := pick(random, drawSettings, drawSettings, drawExtensionSettings)(random)
 	s.callInterval = s.electionTimeout / 40
+	s.segmentBytes = pick(random, s.segmentBytes, 128<<10) // with small ones, the progress marker seals every few frames
 	s.diskDelay = s.electionTimeout / pick[time.Duration](random, 100, 30, 15)
 	s.networkDelay = min(s.networkDelay, s.electionTimeout/100)
 	for count := 1 + len(s.faultKinds)/2; count > 0 && !s.isGraceful; count-- {
@@ -197,5 +199,63 @@ func TestOriginOfThreeVotersCommitsUnsealedWithTheLeadersReport(t *testing.T) {
 		s.runFor(commitDelay / 3)
 		s.releaseFrames(toOrigin)
 		s.waitUntil(commitDelay, "the result", c.request.IsDone)
+	})
+}
+
+func TestLeaderAsksForSealsAsSoonAsAFastQuorumIsOverdue(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.waitForUnsealedWrites()
+		s.runFor(commitDelay)
+		s.getHost(3).stallDisk(electionTimeout / 4)
+		acknowledgement, requests := s.holdAcknowledgements(1, 2), s.holdMessages(wire.KindSealRequest, 1, 2)
+		s.getReplica(1).propose(0)
+		s.runFor(commitDelay / 2)
+		s.releaseFrames(s.waitForFrames(acknowledgement))
+		s.waitUntil(commitDelay/4, "a request for a seal", func() bool { return len(requests.frames) > 0 })
+		s.releaseFrames(requests)
+	})
+}
+
+// The audit that follows each acknowledgement opens the snapshot of a disk without its unsealed frames.
+func TestSnapshotFileOutlivesTheUnsealedRecordOfItsSuccessor(t *testing.T) {
+	settings := getBatchSettings(3)
+	settings.inlineBytes, settings.snapshotPaddingBytes = 16, 300
+	settings.segmentBytes = 256 << 10 // with small segments, the progress marker seals every few frames
+	runBatchScript(t, settings, func(s *script) {
+		s.waitForSuccess(s.submitCall(2, request.KindSnapshot))
+		s.runFor(electionTimeout / 2)
+		s.waitForHeartbeats()
+		for range 3 { // the next snapshot makes a file's removal durable
+			s.waitForUnsealedWrites()
+			s.waitForSuccess(s.submitCall(2, request.KindSnapshot))
+			s.runFor(commitDelay / 2)
+			s.commitBatches(2)
+		}
+	})
+}
+
+func TestSnapshotIsStoredOnceAmongOverlappingWrites(t *testing.T) {
+	settings := getBatchSettings(4) // the leader of four voters writes its entries itself, and not through a batch
+	settings.maxWritesInFlight, settings.auditRate = 3, 0
+	runBatchScript(t, settings, func(s *script) {
+		for _, h := range s.hosts {
+			h.disk.extraDelay = commitDelay / 2
+		}
+		proposeFor := func(duration time.Duration) {
+			for end := s.now + duration; s.now < end; s.runFor(commitDelay / 5) {
+				s.getReplica(1).propose(0)
+			}
+		}
+		proposeFor(electionTimeout / 3)
+		for range 10 {
+			for _, h := range s.hosts {
+				c := s.submitCall(h.id, request.KindSnapshot)
+				savedCount := s.getStats(h.id).SnapshotsSaved.Load()
+				proposeFor(4 * commitDelay)
+				savedCount = s.getStats(h.id).SnapshotsSaved.Load() - savedCount
+				s.require(c.request.IsDone() && savedCount == 1, "host %d has saved %d snapshots for one call", h.id, savedCount)
+			}
+		}
+		s.require(s.getStats(1).OverlappingSyncs.Load() > 100, "few writes have overlapped")
 	})
 }

@@ -155,6 +155,7 @@ func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
 		o.unrun[0].Run()
 		o.unrun[0].err, o.unrun[0] = syscall.EIO, nil
 		o.runWrite(1)
+		failedPath := locateLastFrame(o.log).path
 		o.finishWrite()
 		var retries []storedFrame
 		for range unsealedCount {
@@ -164,13 +165,17 @@ func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
 		var batch Batch
 		batch.PutHardState(busyGroupID, wire.HardState{Replica: 1, Term: 7})
 		require.NoError(t, o.log.Write(&batch))
+		if locateLastFrame(o.log).path == failedPath {
+			t.Fatal("the log continues in the file of the failed write")
+		}
 		o.memory.Crash(nil)
 		for _, retry := range append(retries, locateLastFrame(o.log)) {
 			retry.applyDamage(t, o.memory, o.random)
 		}
 		_, host := openTestLog(t, newTestOptions(o.memory, o.random))
-		if isRestored := host.Groups[0].HardState.Term == 7; isRestored != (unsealedCount < 2) || isRestored != (host.Loss == wire.LossNone) {
-			t.Fatalf("after %d unsealed frames, Loss is %d and the hard state %+v", unsealedCount, host.Loss, host.Groups[0].HardState)
+		isRestored := len(host.Groups) > 0 && host.Groups[0].HardState.Term == 7
+		if isRestored != (unsealedCount < 2) || isRestored != (host.Loss == wire.LossNone) {
+			t.Fatalf("after %d unsealed frames, Loss is %d and the groups are %+v", unsealedCount, host.Loss, host.Groups)
 		}
 	}
 }
