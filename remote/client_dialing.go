@@ -257,6 +257,19 @@ func (c *Client) cancelParallelDials(winner *endpoint, now time.Time) {
 	}
 }
 
+// cancelQueuedDials ends the dials that wait in a queue, once another connection has served all their calls.
+func (c *Client) cancelQueuedDials(now time.Time) {
+	for connection := range c.connections {
+		isNeeded := !connection.isQueued(now) || len(connection.attempts) == 0
+		for _, attempt := range connection.attempts {
+			isNeeded = isNeeded || !attempt.call.isDone
+		}
+		if !isNeeded && len(c.connections) > 1 {
+			c.closeConnection(connection, connection.describeFailure(errSlowHandshake), now)
+		}
+	}
+}
+
 // locateSuccessor looks up one group of a host that has gone away, so that an idle client learns the address of its
 // replacement while a known host is left to give it. One address is enough to find every group later. The delay spreads
 // the dials of the host's clients, most of which have another connection by then.

@@ -90,7 +90,7 @@ func (c *Client) sendHedgedRequests() {
 			return
 		}
 		s.candidates.Drop(1)
-		if !isWaiting || s.credit < repliesPerCopy || now.Sub(call.startedAt) >= c.config.RetryTimeout {
+		if c.chooseNextAction(nil, first, now) != actionHedge {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, call.firstTarget); target != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
 )
 
 // countDialsToQueues returns the dials in 8 s of a client whose hosts send noticeCount notices, and never begin the handshake.
@@ -73,5 +74,38 @@ func checkDialsToSlowHosts(t *testing.T) {
 		}
 		require.NoError(t, client.Close())
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestRequestInAQueueReturnsToAHostThatHasRecovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int64
+		client, _, _ := newMockClient(t, ClientConfig{}, func(conn net.Conn, reply wireReply) {
+			if requestCount.Add(1) == 2 {
+				reply.Reply = newFailure(termraft.NotLeader, termraft.ErrTimeout)
+				_, _ = conn.Write(appendReply(nil, &reply))
+			} else {
+				commitRequest(conn, reply)
+			}
+		}, ignoreRequest)
+		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+		time.Sleep(time.Second)
+		var isCanceled atomic.Bool
+		client.config.Dial = func(ctx context.Context, host termraft.HostID, _ string) (net.Conn, error) {
+			client.mutex.Lock()
+			connection := client.endpoints[host].connection
+			client.mutex.Unlock()
+			client.recordQueueNotice(connection, 60*timing.ET)
+			<-ctx.Done()
+			isCanceled.Store(true)
+			return nil, ctx.Err()
+		}
+		startedAt := time.Now()
+		response := client.Do(t.Context(), mockRequest)
+		duration := time.Since(startedAt)
+		if time.Sleep(time.Second); response.Err != nil || response.AttemptCount != 3 || duration > time.Second || !isCanceled.Load() {
+			t.Errorf("the response is %+v after %v, and isCanceled is %t; expected a success of attempt 3 within 1s, and no dial left",
+				response, duration, isCanceled.Load())
+		}
 	})
 }

@@ -107,6 +107,10 @@ func (c *Client) getStalledCheckLimit() int {
 	return min(max(int(2*c.monitor.recentLatency/c.getMonitorInterval()), stalledCheckLimit), maxStalledCheckLimit)
 }
 
+func (c *Client) isStalled(connection *clientConnection) bool {
+	return connection.stalledCheckCount > c.getStalledCheckLimit()
+}
+
 // stopTimersIfIdle spares a client that sends a few requests a second two wake-ups for each.
 func (c *Client) stopTimersIfIdle(now time.Time) {
 	if c.inFlightCount > 0 || len(c.blockedRoutes) > 0 {
@@ -151,7 +155,12 @@ func (c *Client) runChecks() {
 	if m.checks.countCheck(now) {
 		c.checkConnections()
 		if m.stride > 1 || m.checks.count%stalledCheckLimit == 0 {
-			c.checkAttempts()
+			for connection := range c.connections {
+				if !c.isStalled(connection) {
+					c.reviewAttempts(connection, now)
+				}
+			}
+			c.cancelQueuedDials(now)
 			c.closeSurplusConnections(now)
 		}
 	}
@@ -182,7 +191,7 @@ func (c *Client) checkConnections() {
 			continue
 		}
 		connection.silentCheckCount += c.monitor.stride
-		if connection.stalledCheckCount += c.monitor.stride; connection.stalledCheckCount > c.getStalledCheckLimit() {
+		if connection.stalledCheckCount += c.monitor.stride; c.isStalled(connection) {
 			connection.setHealth(false)
 			stalled = append(stalled, connection)
 		}
@@ -199,7 +208,7 @@ func (c *Client) checkConnections() {
 			}
 			c.failConnection(connection, err)
 		} else {
-			c.failOverAttempts(connection)
+			c.reviewAttempts(connection, now)
 		}
 	}
 }
@@ -222,58 +231,4 @@ func (c *Client) mayBeTransferring(n *clientConnection, call *call, now time.Tim
 	size := len(call.request.Data)
 	return size > chunkBytes && now.Sub(n.progressReportedAt) < c.config.ElectionTimeout/2 ||
 		n.isEstablished && n.silentCheckCount < size*silentCheckLimit/MaxRequestBytes
-}
-
-// failOverAttempts sends the requests that wait on connection to a healthy replica too. The first success wins.
-func (c *Client) failOverAttempts(connection *clientConnection) {
-	now := time.Now()
-	var unhealthyRoute *route // saves the search for each further request of a group that has nowhere to go
-	for _, attempt := range connection.attempts {
-		call := attempt.call
-		if call.route == unhealthyRoute || call.done == nil || call.isDone || attempt.number != call.attemptCount ||
-			now.Sub(call.startedAt) >= c.config.RetryTimeout || c.mayBeTransferring(connection, call, now) {
-			continue
-		}
-		if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
-			unhealthyRoute = call.route
-			c.locateGroup(call.route, nil, now)
-		} else if call.outstandingCount < max(len(call.route.replicas), 2) {
-			c.sendDuplicate(call, target, now)
-		}
-	}
-}
-
-// checkAttempts finds the attempts that wait for long on a host that completes enough others to stay healthy.
-func (c *Client) checkAttempts() {
-	now, interval := time.Now(), c.getMonitorInterval()
-	sentBefore := now.Add(-time.Duration(c.getStalledCheckLimit()) * interval)
-	for connection := range c.connections {
-		var stuckIDs []uint64
-		for id, attempt := range connection.attempts {
-			call := attempt.call
-			switch {
-			case attempt.sentAt.After(sentBefore) || call.route == nil:
-			case now.Sub(call.startedAt) >= c.config.RetryTimeout:
-				if call.opcode.isRead() && c.shouldAbandonRead(connection, attempt, now) {
-					stuckIDs = append(stuckIDs, id)
-				}
-			case call.isDone || attempt.number != call.attemptCount || c.mayBeTransferring(connection, call, now):
-			case call.opcode.isProposal():
-				c.followLeaderChange(call, connection.endpoint, now)
-			case call.opcode.isRead() && connection.isStuck(attempt, now.Sub(sentBefore)):
-				c.duplicateRead(call, connection.endpoint, now)
-			}
-		}
-		c.abandonAttempts(connection, stuckIDs, now)
-	}
-}
-
-// followLeaderChange sends a proposal that waits on a follower to the leader too, once. A host with slow links or a slow
-// state machine hands over its groups.
-func (c *Client) followLeaderChange(call *call, source *endpoint, now time.Time) {
-	leader := call.route.leader
-	if call.attemptCount == 1 && call.request.isDuplicateHarmless() && leader != nil && leader != source &&
-		leader.isHealthy && (leader.connection != nil || c.dialReplica(call.route, leader, dialForLeader)) {
-		c.sendDuplicate(call, leader, now)
-	}
 }

@@ -2,7 +2,6 @@ package remote
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -45,15 +44,6 @@ func (c *Client) shouldAbandonRead(connection *clientConnection, attempt pending
 		connection.isStuck(attempt, margin) && now.Sub(connection.queriedAt) >= c.config.RetryTimeout
 }
 
-// duplicateRead sends a read that is stuck on source to another replica too.
-func (c *Client) duplicateRead(call *call, source *endpoint, now time.Time) {
-	if call.outstandingCount < len(call.route.replicas) {
-		if target := c.findHealthyEndpoint(call, source); target != nil {
-			c.sendDuplicate(call, target, now)
-		}
-	}
-}
-
 // abandonAttempts ends the attempts ids of connection, whose RetryTimeout has elapsed. The connection is closed once its
 // other attempts have ended, which frees the queries that wait behind the stuck ones on the host.
 func (c *Client) abandonAttempts(connection *clientConnection, ids []uint64, now time.Time) {
@@ -61,7 +51,6 @@ func (c *Client) abandonAttempts(connection *clientConnection, ids []uint64, now
 		return
 	}
 	c.detachConnection(connection, now)
-	slices.Sort(ids)
 	reply := wireReply{Reply: newFailure(termraft.Unknown, connection.describeFailure(errStuckQuery))}
 	for _, id := range ids {
 		attempt := connection.attempts[id]

@@ -145,7 +145,8 @@ func getPublishedAddress(record *termraft.ClusterHost, key string) (string, erro
 	address := record.Metadata[key]
 	name, port, err := net.SplitHostPort(address)
 	if err != nil || port == "0" {
-		return "", fmt.Errorf("host %d has Config.Metadata[%q] = %q, expected HOST:PORT", record.ID, key, address)
+		return "", fmt.Errorf("host %d has Config.Metadata[remote.%s] = %q, expected HOST:PORT", record.ID,
+			map[string]string{AddressKey: "AddressKey", HTTPAddressKey: "HTTPAddressKey"}[key], address)
 	}
 	if ip, _ := netip.ParseAddr(name); name == "" || ip.IsUnspecified() {
 		name, _, err = net.SplitHostPort(record.Address)
