@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
@@ -80,6 +81,7 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	if h.database != nil {
 		sample.Caches = h.database.MeasureCaches()
 	}
+	sample.Caches.HeapBytes += release.GetEventBytes(h.raft)
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
 			sample.Leaders++

@@ -57,3 +57,6 @@ func WatchAssignments(
 	}
 	return nil
 }
+
+// GetEventBytes returns the size of the events that host keeps for watches.
+func GetEventBytes(host *termraft.Host) int64 { return host.Stats().EventBytes }

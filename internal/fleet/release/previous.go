@@ -35,3 +35,5 @@ func AppendFinish(buffer []byte, task, worker string, _ uint64) []byte {
 func WatchAssignments(context.Context, *scheduler.Client, termraft.GroupID, string, func(Assignment)) error {
 	return errors.ErrUnsupported
 }
+
+func GetEventBytes(*termraft.Host) int64 { return 0 }

@@ -26,7 +26,7 @@ const (
 
 // Write writes summary.json.gz, of at most 50 KB, into directory, and evidence.json if there are violations. To fit,
 // the timeline's latencies lose precision and then resolution. The replicas' digests are never reduced: if they take
-// more than half of the limit, they go to groups.json.gz.
+// more than half of the limit, they go to groups.json.gz. A summary that cannot fit, as with many phases, is written whole.
 func (s *Summary) Write(directory string) error {
 	if err := writeEvidence(directory, s.listViolations()); err != nil {
 		return err
@@ -42,17 +42,20 @@ func (s *Summary) Write(directory string) error {
 			return err
 		}
 	}
+	var fullData []byte
 	for windowSeconds := 1; ; windowSeconds *= 2 {
 		data, err := compressJSON(&reduced)
 		if err != nil {
 			return err
 		}
+		if windowSeconds == 1 {
+			fullData = data
+		}
 		if len(data) <= maxSummaryBytes {
 			return writeFile(directory, summaryFile, data)
 		}
 		if windowSeconds > 2*len(s.Series.Offered) {
-			return fmt.Errorf("report: the summary of %d seconds and %d phases needs %d bytes; the limit is %d",
-				len(s.Series.Offered), len(s.Phases), len(data), maxSummaryBytes)
+			return writeFile(directory, summaryFile, fullData)
 		}
 		reduced.Series = reduced.Series.coarsen(windowSeconds, histogram.MaxDroppedBits)
 	}

@@ -40,7 +40,7 @@ type Sample struct {
 	LeaderChanges int64         // elections won since the process started
 }
 
-// CacheUsage is the part of a Sample that a database's caches hold. They fill under load, which is not growth.
+// CacheUsage is the part of a Sample that a database's caches and the bounded history of events hold. They fill under load, which is not growth.
 type CacheUsage struct{ HeapBytes, Descriptors int64 }
 
 // Usage is the resource use of a set of hosts, summed.
