@@ -1,11 +1,16 @@
 package pebblestore_test
 
 import (
+	"flag"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -75,4 +80,52 @@ func TestDamagedBlobFileEndsOnlyOneRun(t *testing.T) {
 			checkOnlyFirstGroupIsEmpty(t, cloneAllData(fs))
 		})
 	}
+}
+
+func TestFlushOfABlobFileWaitsForSpace(t *testing.T) {
+	for _, keyCount := range []int{1, 10, 500} { // within Pebble's buffer, one piece, and several
+		runInBubble(t, func(t *testing.T) {
+			memory := pebblevfs.NewCrashableMem()
+			volume := &measuredVolume{}
+			volume.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".blob") && measurePath(memory, "database") > volume.capacityBytes.Load() {
+					return syscall.ENOSPC
+				}
+				return nil
+			}))
+			volume.capacityBytes.Store(7 << 20) // too little for a reserve
+			runSession(t, configuredFS{volume, func(options *pebble.Options) { options.MemTableSize = 32 << 20 }}, func(database *pebblestore.Database) {
+				appendValues(t, database.NewStore(1), keyCount, 3000)
+				volume.capacityBytes.Store(int64(keyCount) * 1000)
+				flushed := make(chan error, 1)
+				go func() { flushed <- database.Flush() }()
+				time.Sleep(5 * time.Second)
+				if len(flushed) > 0 {
+					t.Fatalf("Flush has returned %v on a full volume", <-flushed)
+				}
+				volume.capacityBytes.Store(1 << 30)
+				require.NoError(t, <-flushed)
+			})
+			expectStoredIndex(t, memory, uint64(keyCount))
+		})
+	}
+}
+
+var failsBlobSync = flag.Bool("fails-blob-sync", false, "run as the subprocess that cannot sync a blob file")
+
+func TestFailedSyncOfABlobFileEndsTheProcessWithItsCause(t *testing.T) {
+	if !*failsBlobSync {
+		runFailingWriter(t, "-fails-blob-sync", "finish a blob file")
+		return
+	}
+	var isFailing atomic.Bool
+	database := openDatabase(t, errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData; isSync && isFailing.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	appendValues(t, database.NewStore(1), 1, 3000)
+	isFailing.Store(true)
+	_ = database.Flush()
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	compactionCategory, restoreCategory = "pebble-compaction", "pebblestore-restore"
+	flushCategory                       = "pebble-memtable-flush"
 	// failedWriteDelay paces Pebble, which repeats a failed flush at once.
 	failedWriteDelay = 100 * time.Millisecond
 )
@@ -39,6 +40,11 @@ func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevf
 
 // Create implements pebblevfs.FS.
 func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
+	if isBlobFile(name) {
+		if err := fs.database.checkBlobSpace(category, 0); err != nil {
+			return nil, err
+		}
+	}
 	watched := watchedFile{
 		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory && category != restoreCategory,
 	}
@@ -51,8 +57,12 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 	}); err != nil {
 		return nil, err
 	}
+	if isBlobFile(name) {
+		watched.usesReserve = true // blobWriter decides whether it may come to that
+		return &blobWriter{pacedFile: pacedFile{File: watched, database: fs.database, category: category}}, nil
+	}
 	if isTableFile(name) || category == restoreCategory {
-		return &pacedFile{File: watched, disk: &fs.database.disk}, nil
+		return &pacedFile{File: watched, database: fs.database, category: category}, nil
 	}
 	return watched, nil
 }

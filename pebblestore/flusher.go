@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	// minSublevelsForDelay and sublevelDelay slow down a series of small flushes, each of which adds a sublevel to level 0,
 	// before Pebble stops all writes for that.
 	minSublevelsForDelay, sublevelDelay = 8, 50 * time.Millisecond
+	// calmSublevelCount is the number of sublevels at which Pebble starts a compaction.
+	calmSublevelCount = 2
+	urgentPieceBytes  = 4 << 20
 	// maxFailedFlushes lets a flush be repeated for 20 s while a caller waits for it.
 	maxFailedFlushes = 200
 	// scarceSpaceDivisor says below which fraction of the volume its free space is scarce.
@@ -36,7 +40,10 @@ type flusher struct {
 	writtenPosition, flushedPosition atomic.Uint64
 	// startedPosition and estimatedPosition are writtenPosition at the start of the last flush and of the last finished one.
 	startedPosition, estimatedPosition atomic.Uint64
-	lastFlushTime                      atomic.Pointer[time.Time]
+	// flushEnded is closed at the end of the flush in progress, and nil without one.
+	flushEnded    atomic.Pointer[chan struct{}]
+	sublevelCount atomic.Int32
+	lastFlushTime atomic.Pointer[time.Time]
 
 	// blockedCount counts the callers that wait for a flush, with all stalled writes as one.
 	blockedCount, failedFlushCount atomic.Int32
@@ -87,11 +94,19 @@ func (f *flusher) flushUntil(position uint64) error {
 	if f.flushedPosition.Load() >= position {
 		return nil
 	}
+	// Another memtable in the queue could stall all writes until the flush in progress has ended.
+	if ended := f.flushEnded.Load(); ended != nil {
+		select {
+		case <-*ended:
+		case <-f.ctx.Done():
+			return f.getStopCause()
+		}
+	}
 	d := f.database
 	var flushed <-chan struct{}
 	if err := d.runWrite(func() (err error) {
 		if !d.settings.DisableAutomaticCompactions {
-			time.Sleep(time.Duration(d.pebble.Metrics().Levels[0].Sublevels-minSublevelsForDelay) * sublevelDelay)
+			time.Sleep(time.Duration(f.measureSublevels()-minSublevelsForDelay) * sublevelDelay)
 		}
 		position = f.writtenPosition.Load()
 		flushed, err = d.pebble.AsyncFlush()
@@ -128,6 +143,9 @@ func (f *flusher) runTimer() {
 		if position == f.flushedPosition.Load() {
 			continue
 		}
+		if f.measureSublevels(); f.flushEnded.Load() != nil {
+			continue
+		}
 		freeBytes := f.measureFreeBytes()
 		// The reserve holds the flush of two small memtables, so larger ones may fill only while the volume has the space.
 		isDueEarly := unflushedBytes > minMemtableBytes && freeBytes < 2*uint64(d.settings.MemTableStopWritesThreshold)*d.settings.MemTableSize
@@ -137,6 +155,25 @@ func (f *flusher) runTimer() {
 			_ = f.flushUntil(position) // it fails only once ctx has ended
 		}
 	}
+}
+
+func (f *flusher) measureSublevels() int32 {
+	f.sublevelCount.Store(f.database.pebble.Metrics().Levels[0].Sublevels)
+	return f.sublevelCount.Load()
+}
+
+// getMinPieceBytes overrides the host's budget for a flush or a compaction that falls behind. A stall of all writes would
+// delay proposals more than larger pieces do.
+func (f *flusher) getMinPieceBytes(category pebblevfs.DiskWriteCategory) int {
+	var urgency float64
+	switch category {
+	case flushCategory:
+		started := f.startedPosition.Load()
+		urgency = 2 * float64(f.writtenPosition.Load()-started) / float64(f.database.settings.MemTableSize)
+	case compactionCategory:
+		urgency = float64(f.sublevelCount.Load()-calmSublevelCount) / minSublevelsForDelay
+	}
+	return int(min(max(urgency, 0), 1) * urgentPieceBytes)
 }
 
 // measureFreeBytes also sets isSpaceScarce. It returns a large number for a volume of unknown size.
@@ -173,6 +210,7 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 	listener.FlushBegin = func(info pebble.FlushInfo) {
 		original.FlushBegin(info)
 		f.startedPosition.Store(f.writtenPosition.Load())
+		f.flushEnded.CompareAndSwap(nil, new(make(chan struct{})))
 	}
 	listener.FlushEnd = func(info pebble.FlushInfo) {
 		original.FlushEnd(info)
@@ -190,6 +228,9 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 
 // handleFlushEnd also gets an error for a flush without output, after which flushUntil resets failedFlushCount.
 func (f *flusher) handleFlushEnd(err error) {
+	if ended := f.flushEnded.Swap(nil); ended != nil {
+		close(*ended)
+	}
 	switch d := f.database; {
 	case err == nil:
 		f.estimatedPosition.Store(f.startedPosition.Load())

@@ -68,7 +68,7 @@ func TestLabelsOfManyGroupsShareTheirFlushes(t *testing.T) {
 // failTableWrites fails with ENOSPC while isFailing is set.
 func failTableWrites(fs pebblevfs.FS, isFailing *atomic.Bool) pebblevfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite && (strings.HasSuffix(operation.Path, ".sst") || strings.HasSuffix(operation.Path, ".blob")) && isFailing.Load() {
+		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") && isFailing.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -132,6 +132,32 @@ func TestFirstCommandOfAGroupChangesNoLabel(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if label, err := cluster.GetStateMachine(1, 1).LoadLabel(); err != nil || strings.Contains(label, ", tag ") {
 			t.Errorf("the label is %q with error %v, expected one without a tag", label, err)
+		}
+	})
+}
+
+func TestSlowFlushStallsNoWrite(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var stallCount atomic.Int32
+		volume := errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".blob") {
+				time.Sleep(time.Minute)
+			}
+			return nil
+		}))
+		runSession(t, configuredFS{volume, func(options *pebble.Options) {
+			options.MemTableStopWritesThreshold, options.MemTableSize = 2, 256<<10
+			options.EventListener.WriteStallBegin = func(pebble.WriteStallBeginInfo) { stallCount.Add(1) }
+		}}, func(database *pebblestore.Database) {
+			store := database.NewStore(1)
+			appendValues(t, store, 36, 8<<10) // a little more than one memtable
+			time.Sleep(30 * time.Second)
+			require.NoError(t, store.StoreLabel("label"))
+			_, err := store.SyncState()
+			require.NoError(t, err)
+		})
+		if stallCount.Load() > 0 {
+			t.Errorf("writes have stalled %d times, expected never", stallCount.Load())
 		}
 	})
 }

@@ -2,68 +2,93 @@ package pebblestore
 
 import (
 	"errors"
-	"sync/atomic"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/lorimer-scheduling/termraft"
 )
 
-// tableBufferBytes is the size of a table's writes. Pebble's own have 4 KiB, and cost as much as the rest of a flush.
-const tableBufferBytes = 128 << 10
-
-// pacedFile syncs a table in pieces, within the host's budget for background I/O, so that no sync of the host's log
-// waits behind a whole table.
+// pacedFile writes and syncs a table in pieces, within the host's budget for background I/O, so that no sync of the host's
+// log waits behind a whole table. One piece is in progress while Pebble encodes the next.
 type pacedFile struct {
 	pebblevfs.File
-	disk          *atomic.Pointer[termraft.Disk]
-	buffer        []byte
-	unsyncedBytes int
-	writeErr      error
+	database *Database
+	category pebblevfs.DiskWriteCategory
+
+	buffer, spareBuffer []byte
+	// pieceBytes is zero between two pieces.
+	pieceBytes int
+	// pieceResult is nil unless a piece is in progress.
+	pieceResult chan error
+	// err is kept, because the file then lacks bytes that an earlier Write has accepted.
+	err error
 }
 
 // Write implements io.Writer.
-func (f *pacedFile) Write(data []byte) (count int, err error) {
-	f.buffer = append(f.buffer, data...)
-	f.unsyncedBytes += len(data)
-	switch disk := f.disk.Load(); {
-	case disk != nil && f.unsyncedBytes >= disk.GetPieceBytes():
-		err = f.SyncData()
-	case len(f.buffer) >= tableBufferBytes:
-		err = f.writeBuffer()
+func (f *pacedFile) Write(data []byte) (int, error) {
+	if f.pieceBytes == 0 {
+		f.selectPieceSize()
 	}
-	if err != nil {
-		return 0, err
+	if f.buffer = append(f.buffer, data...); len(f.buffer) >= f.pieceBytes {
+		f.startPiece(f.File.SyncData)
+	}
+	if f.err != nil {
+		return 0, f.err
 	}
 	return len(data), nil
 }
 
-// writeBuffer keeps its error, because the file then lacks bytes that an earlier Write has accepted.
-func (f *pacedFile) writeBuffer() error {
-	if f.writeErr == nil && len(f.buffer) > 0 {
-		_, f.writeErr = f.File.Write(f.buffer)
-	}
-	f.buffer = f.buffer[:0]
-	return f.writeErr
+func (f *pacedFile) selectPieceSize() {
+	f.pieceBytes = max(f.database.disk.Load().GetPieceBytes(), f.database.flusher.getMinPieceBytes(f.category))
 }
 
-func (f *pacedFile) runSync(sync func() error) error {
-	if err := f.writeBuffer(); err != nil {
-		return err
+func (f *pacedFile) startPiece(sync func() error) {
+	if f.waitForPiece() != nil {
+		return
 	}
-	byteCount := f.unsyncedBytes
-	f.unsyncedBytes = 0
-	return f.disk.Load().RunIO(byteCount, sync)
+	piece, result := f.buffer, make(chan error, 1)
+	f.buffer, f.spareBuffer, f.pieceResult, f.pieceBytes = f.spareBuffer[:0], piece, result, 0
+	go func() {
+		if err := f.writePiece(piece); err != nil { // outside the budget, since a failure sleeps
+			result <- err
+			return
+		}
+		result <- f.database.disk.Load().RunIO(len(piece), sync)
+	}()
 }
 
-// Close implements io.Closer.
-func (f *pacedFile) Close() error { return errors.Join(f.writeBuffer(), f.File.Close()) }
+func (f *pacedFile) writePiece(piece []byte) (err error) {
+	if len(piece) > 0 {
+		_, err = f.File.Write(piece)
+	}
+	return err
+}
+
+func (f *pacedFile) waitForPiece() error {
+	if f.pieceResult != nil {
+		f.err, f.pieceResult = <-f.pieceResult, nil
+	}
+	return f.err
+}
 
 // Sync implements pebblevfs.File.
-func (f *pacedFile) Sync() error { return f.runSync(f.File.Sync) }
+func (f *pacedFile) Sync() error {
+	f.startPiece(f.File.Sync)
+	return f.waitForPiece()
+}
 
 // SyncData implements pebblevfs.File.
-func (f *pacedFile) SyncData() error { return f.runSync(f.File.SyncData) }
+func (f *pacedFile) SyncData() error {
+	f.startPiece(f.File.SyncData)
+	return f.waitForPiece()
+}
 
 // SyncTo implements pebblevfs.File, and does nothing. It would start writes outside the budget.
 func (*pacedFile) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
+
+// Close implements io.Closer.
+func (f *pacedFile) Close() error {
+	err := f.waitForPiece()
+	if err == nil {
+		err = f.writePiece(f.buffer)
+	}
+	return errors.Join(err, f.File.Close())
+}

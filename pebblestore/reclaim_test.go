@@ -67,11 +67,12 @@ func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 func TestDeletionFreesItsSpaceIfTheFlushOfOtherGroupsDoesNotFit(t *testing.T) {
 	const keyCount, valueBytes = 64, 64 << 10
 	volume := &measuredVolume{FS: pebblevfs.NewMem()}
-	volume.capacityBytes.Store(1) // so that there is no reserve
+	volume.capacityBytes.Store(7 << 20) // too little for a reserve
 	runSession(t, configuredFS{volume, func(options *pebble.Options) { options.MemTableSize = 32 << 20 }}, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		appendValues(t, store, keyCount, valueBytes)
 		require.NoError(t, database.Flush())
+		volume.capacityBytes.Store(1)
 		appendValues(t, database.NewStore(2), 3, valueBytes)
 		flushCount := database.GetMetrics().Flush.Count
 		store.NewGroupConfig().OnDeleted()
@@ -79,6 +80,7 @@ func TestDeletionFreesItsSpaceIfTheFlushOfOtherGroupsDoesNotFit(t *testing.T) {
 		if database.GetMetrics().Flush.Count != flushCount || checkPrefix(t, database, 1) != 0 || checkPrefix(t, database, 2) != 3 {
 			t.Error("expected the deletion of only group 1, without a flush")
 		}
+		volume.capacityBytes.Store(1 << 30)
 	})
 }
 

@@ -49,8 +49,9 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 		// The host's log has every entry that a crash can take from the memtables. Pebble's own would spare a restart
 		// their replay and a label its flush, but triples the writes. Options.Configure can enable it where the disk has
 		// bandwidth to spare; see journal/pebble-write-path.md.
-		DisableWAL:                 true,
-		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
+		DisableWAL:                  true,
+		MemTableStopWritesThreshold: 3, // so that a requested flush stalls no write behind one that has just begun
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 	}
 	for level := range settings.TargetFileSizes {
 		settings.TargetFileSizes[level] = targetFileBytes
