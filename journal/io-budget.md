@@ -32,6 +32,35 @@ writes continuously. Undisturbed, the p99 is the longest sync.
 
 Saves now keep their slot while they write, in three lanes: small, large, and those that a quorum needs. The last also bypass the budget's queue.
 
+## Results
+
+Three alternating runs on an idle machine. "Before" precedes the budget; "after" also has [streams](streamed-snapshots.md), and other changes of the commit path.
+
+| Case | Before | After |
+|---|---|---|
+| `BenchmarkRebuild`, 60 groups of 128 MiB: MiB/s of 125 | Not ready in the 20 s that it was given | 120.1, 120.2, 119.6 |
+| Its failed proposals | 13, 13, 84 | 0, 0, 0 |
+| Its p99, and the calm one, in ms | | 7.6 and 5.4, 5.7 and 5.2, 6.6 and 5.8 |
+| Three processes on one real disk each snapshot 300 states of 4 MiB, at 20,000 proposals a second: p99 in ms | 36, 56, 32 | 9.0, 7.8, 10.7 |
+| The calm p99 | 5.9, 4.9, 3.9 | 4.9, 4.1, 5.1 |
+| The duration of those snapshots, in s | 4.6, 5.4, 4.6 | 9.9, 10.6, 14.8 |
+| A host of one core returns after 25 s at 60,000 proposals a second: p99 of the others, in ms | Unbounded, 173, 326 | 73, 66, 68; calm 14 to 15 |
+| Its failed proposals | 6,286, 393, 486 | 0, 0, 0 |
+
+So the price is that snapshots take two to three times as long on a fast disk. The last case missed its limit of three times the calm p99.
+One log read at a time for a follower that is far behind then gave 41, 46 and 55 ms against 106 and 150 with four, on a busy machine with a calm p99
+of 19 to 23. In a fourth run that machine starved the hosts even in the calm phase. The catch-up took no longer.
+
+The single steps, in `BenchmarkRebuild` with 16 MiB a group:
+
+| Step | Its own effect |
+|---|---|
+| The budget alone, in virtual time | p99 of 10.2 ms against a calm 7.3, at 56 MiB/s. The sources wrote 1.2 bytes for each of the state, and the receiver 2.1 |
+| Streams into a file | The sources write 0.17, which is their logs |
+| Staging | The receiver writes 1.05, so the rate doubles to 112 MiB/s |
+| Pooled arrays, and a buffer for each large batch that awaits its acknowledgement | 1.3 GB allocated instead of 5.5. The p99 stayed within the noise of a busy machine |
+| `fdatasync` releases its processor | In the snapshots of three processes, a p99 of 19 ms instead of 35, in one noisy run each |
+
 ## Wrong guesses
 
 - **A waiter may start after a second.** With 59 writers and syncs of 10 ms, the queue itself took that long, all started at once, and the p99
@@ -40,6 +69,10 @@ Saves now keep their slot while they write, in three lanes: small, large, and th
   pieces stayed small: 126 of 1,000 MiB/s. A probe now lasts four of the log's intervals.
 - **One sample in 32 writes is enough.** After the sync rose from 2 to 10 ms, the old baseline held the pieces at their floor for 15 s. A
   sample that is far from the others now starts the next probe at once.
+- **The garbage collector explains a p99 of 50 to 70 ms in real time.** `GOGC=2000` changed nothing, and more processors gave 19 ms. A goroutine keeps its
+  processor during a sync, [as the log's writer did](blocking-write.md), and the three hosts shared four.
+- **A quorum that is not caught up needs the bypass.** That also holds for a moment after each election, and beside a slow follower. A transfer
+  with a leader change each second then caused nine or ten saves. A lag of under half an election timeout no longer counts.
 
 ## Limits
 

@@ -32,6 +32,8 @@ would take for a conflict.
 
 Each member keeps the log after a snapshot that is being fetched, also from a file, up to 64 MiB or eight times that snapshot.
 
+[io-budget.md](io-budget.md#results) has the measurements.
+
 ## Wrong guesses
 
 - **The source can wait 30 election timeouts for its receiver.** One lost message then pinned a view for that long, and four of the

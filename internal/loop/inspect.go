@@ -37,7 +37,8 @@ func (l *Loop) GetReplica(id wire.GroupID) *raft.Replica {
 
 // CountBackgroundWork returns the number of reads, saves, transfers and writes that are queued or hold a slot.
 func (l *Loop) CountBackgroundWork() int {
-	return l.reads.waiting.GetLength() + l.reads.activeCount + l.saves.countSaves() + l.sender.CountStreams() +
+	return l.reads.waiting.GetLength() + l.reads.activeCount + l.longReads.waiting.GetLength() + l.longReads.activeCount +
+		l.saves.countSaves() + l.sender.CountStreams() +
 		l.receiver.CountWork() + l.disk.waiting.GetLength() + len(l.disk.getLastWrite().replicas)
 }
 

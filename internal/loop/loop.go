@@ -187,6 +187,7 @@ type Loop struct {
 	disk         disk
 	timers       timers
 	reads        readScheduler
+	longReads    readScheduler
 	replays      replay.Scheduler
 	saves        saveScheduler
 	condition    conditionMonitor

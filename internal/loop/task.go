@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -58,17 +59,21 @@ func (event Completed) handle(l *Loop) {
 func (l *Loop) startTask(work task.Task) { l.output.Tasks = append(l.output.Tasks, work) }
 
 func (l *Loop) startTasks() {
-	s := &l.reads
-	for s.activeCount < maxActiveReads && s.waiting.GetLength() > 0 {
+	l.startReads(&l.reads, maxActiveReads)
+	l.startReads(&l.longReads, 1)
+	l.startReplays()
+	l.startSaves()
+	l.receiver.StartQueued()
+}
+
+func (l *Loop) startReads(s *readScheduler, maxCount int) {
+	for s.activeCount < maxCount && s.waiting.GetLength() > 0 {
 		if work := s.waiting.GetItems()[0].work; l.admitRead(work) {
 			s.activeCount++
 			l.startTask(work)
 		}
 		s.waiting.Drop(1)
 	}
-	l.startReplays()
-	l.startSaves()
-	l.receiver.StartQueued()
 }
 
 func (l *Loop) admitRead(work task.Task) bool {
@@ -88,6 +93,18 @@ func isDamage(err error) bool {
 // state machines get as many bytes again.
 const maxActiveReads = 4
 
+// A follower that is minLongReadEntries behind gets one read at a time, in Loop.longReads, unless a quorum needs it. Four
+// made the other groups' p99 up to three times as long, and the catch-up no faster. See journal/io-budget.md.
+const minLongReadEntries = 256
+
+func (l *Loop) selectReadScheduler(work task.Task) *readScheduler {
+	read, isEntryRead := work.(*task.ReadEntries)
+	if isEntryRead && read.Priority == iobudget.Background && read.Last-read.First >= minLongReadEntries {
+		return &l.longReads
+	}
+	return &l.reads
+}
+
 type readScheduler struct {
 	waiting     fifo.Queue[queuedRead]
 	activeCount int
@@ -99,26 +116,28 @@ type queuedRead struct {
 }
 
 func (l *Loop) queueRead(work task.Task) {
-	l.reads.waiting.Push(queuedRead{work: work, queuedAt: l.environment.Now})
+	l.selectReadScheduler(work).waiting.Push(queuedRead{work: work, queuedAt: l.environment.Now})
 }
 
 // dropStaleReads keeps the queue bounded while the disk hangs.
 func (l *Loop) dropStaleReads() {
-	l.reads.waiting.Filter(func(read *queuedRead) bool {
+	isAwaited := func(read *queuedRead) bool {
 		work, isEntryRead := read.work.(*task.ReadEntries)
 		if !isEntryRead {
 			return l.environment.Now-read.queuedAt < l.environment.ElectionTimeout // the receiver asks again
 		}
 		r := l.findRunning(work.Group)
 		return r != nil && r.raft.IsLogReadAwaited(work.ForFollower)
-	})
+	}
+	l.reads.waiting.Filter(isAwaited)
+	l.longReads.waiting.Filter(isAwaited)
 }
 
 func (l *Loop) handleEntriesRead(work *task.ReadEntries) {
 	if work.ForFollower.Host == 0 {
 		l.replays.EndRead(work.MaxBytes)
 	} else {
-		l.reads.activeCount--
+		l.selectReadScheduler(work).activeCount--
 	}
 	r := l.findRunning(work.Group)
 	if r == nil {
