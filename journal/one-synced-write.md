@@ -19,6 +19,43 @@ A follower's acknowledgement is sealed or not whatever it was asked, so the requ
 
 An origin counted only followers. With three voters that can never be a fast quorum, so the leader now reports its own write too.
 
+## Compared with a copy of every frame
+
+Five hosts, 300 groups, 128 bytes, blocking `Propose` on any replica, and an emulated cloud volume: 1 to 2 ms, 3,000 IOPS, 125 MB/s. This table ran the real hosts in
+virtual time, with 0.1 ms between them, so CPU time is free. Each cell is one run: p50 / p99 in ms.
+
+| Load | Every frame copied | One write | One write, [overlapping](overlapping-writes.md) |
+|---|---|---|---|
+| 60,000/s | 3.3 / 4.3 | 3.3 / 4.4 | 2.8 / 3.7 |
+| Device bytes for a payload byte there, after 20 s | 2.73 | 1.45 | 1.67 |
+| One host down | 3.4 / 4.5 | 3.6 / 4.8 | 3.0 / 3.9 |
+| One disk takes 30 ms | 3.4 / 4.5 | | 3.0 / 4.0 |
+| Two hosts down, as with a zone | 4.0 / 5.4 | | 4.0 / 5.4 |
+| Two disks take 30 ms | 3.8 / 4.9 | | 3.8 / 4.9 |
+| 550,000/s | 20 / 25, saturated | 3.3 / 4.4 | 2.8 / 4.1 |
+| Device bytes there | 1.78; frames above 1 MiB have no copy | 1.21 | 1.18 |
+| 780,000/s | | | 2.8 / 3.9 |
+
+At a low load, one write alone gains no latency: waiting for the fourth of five costs what the slower of two copies did. It gains bytes and capacity, and it
+allows overlapping writes. With a bare majority both designs are the same. So we kept the fast quorum, and `Config.SealEveryWrite` selects the other.
+
+| Fault after a power loss | Every frame copied | Fast quorum |
+|---|---|---|
+| One host's last write is damaged | Repaired | Nothing is lost. If the host notices, it takes new ids and refills from its peers |
+| One device loses all its last writes, copies included | Can lose entries | Loses no entry that a fast quorum has committed |
+| Two hosts' last writes are damaged | Repaired | Can lose entries of the last ET/10 |
+
+**A zone down at a high load.** The copies then saturate a volume that single writes fit. A large batch is therefore sealed by a second sync instead:
+
+| Largest copied batch | 400,000/s, two hosts down | 550,000/s |
+|---|---|---|
+| 1 MiB | | 50 / 54 |
+| **256 KiB** | 4.0 / 5.4 | 6.8 / 9.6 |
+| 128 KiB | 5.4 / 8.0 | 6.3 / 8.4 |
+
+That applies from the third such batch in a row. For every one, it delayed a single burst on a disk with slow syncs, and `TestStuckGroupDoesNotThrottleTheBurstOfAnother`
+failed. The price is 9.2 / 14 at 550,000/s.
+
 ## Options that were rejected on paper
 
 | Option | Reason |

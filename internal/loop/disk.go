@@ -30,6 +30,8 @@ type disk struct {
 	// sealedAt is the start of the last sealed write, and isSealDue asks for the next.
 	isSealDue bool
 	sealedAt  time.Duration
+	// largeSealCount is the number of consecutive sealed batches above maxCopiedBatchBytes, up to the last one.
+	largeSealCount int
 
 	// isWriteRequested comes from RequestWrite.
 	isWriteRequested bool

@@ -9,6 +9,10 @@ import (
 // minFastQuorumTimeout exceeds the usual delay of a thread's wake-up.
 const minFastQuorumTimeout = time.Millisecond
 
+// maxCopiedBatchBytes keeps copies from saturating a cloud volume while a zone is down: as they do, batches grow beyond it.
+// A burst of up to maxLargeCopyCount such batches is still copied, since a second sync would only delay it.
+const maxCopiedBatchBytes, maxLargeCopyCount = 256 << 10, 2
+
 // isSealRequired reports whether the next write is sealed, whatever it holds. raft/seal.go describes the rule.
 func (l *Loop) isSealRequired() bool {
 	d, e := &l.disk, &l.environment
@@ -23,6 +27,12 @@ func (l *Loop) isSealRequired() bool {
 func (l *Loop) selectSeal(batch *wal.Batch, isRequired bool) (isUnsealed bool) {
 	d, e := &l.disk, &l.environment
 	isUnsealed = !isRequired && batch.OmitSeal()
+	if d.largeSealCount++; isUnsealed || batch.Len() <= maxCopiedBatchBytes {
+		d.largeSealCount = 0
+	}
+	if d.largeSealCount > maxLargeCopyCount && !l.config.SealsEveryWrite && !e.NeedsCopies() {
+		batch.OmitCopy()
+	}
 	if isUnsealed && d.isSealDue {
 		batch.RequestMarker()
 	}

@@ -19,7 +19,7 @@ var sealDefects = []defect{
 	{"vote is unsealed", "wal/batch.go", "state.HasFields(), true", "state.HasFields(), b.needsSeal"},
 	{"snapshot file is deleted before a seal", "loop/seal.go", " || r.raft.GetSnapshot().File != 0", ""},
 	{"write is unsealed before the finalization", "raft/seal.go", "!e.IsProtocol6Finalized || ", ""},
-	{"host of a sole voter omits seals", "raft/seal.go", "s.soleVoterCount > 0 || ", ""},
+	{"host of a sole voter omits seals", "raft/seal.go", " || e.sealing.soleVoterCount > 0", ""},
 
 	// Progress.
 	{"overdue fast quorum waits for a tick", "loop/timer.go", ", l.environment.GetFastQuorumDeadline()", ""},

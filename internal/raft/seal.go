@@ -55,7 +55,12 @@ const lateSealingFactor = 4
 // MustSeal reports whether the next write must be sealed, whatever it holds.
 func (e *Environment) MustSeal() bool {
 	s := &e.sealing
-	return !e.IsProtocol6Finalized || s.soleVoterCount > 0 || e.Now < s.requiredUntil || e.IsSealAwaited()
+	return e.NeedsCopies() || e.Now < s.requiredUntil || e.IsSealAwaited()
+}
+
+// NeedsCopies reports whether the host seals whatever its leaders ask, and should be able to repair its last write itself.
+func (e *Environment) NeedsCopies() bool {
+	return !e.IsProtocol6Finalized || e.sealing.soleVoterCount > 0
 }
 
 // IsSealAwaited reports whether a commit waits for a sealed write.

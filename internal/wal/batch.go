@@ -20,6 +20,7 @@ type Batch struct {
 	needsSeal, isUnsealed bool
 	// isSealOnly is set by SealEarlierBatches, and requestsMarker by RequestMarker.
 	isSealOnly, requestsMarker bool
+	omitsCopy                  bool // set by OmitCopy
 	piece                      piece
 	attachment                 attachment
 }
@@ -43,6 +44,10 @@ func (b *Batch) OmitSeal() bool {
 	b.isUnsealed = !b.needsSeal
 	return b.isUnsealed
 }
+
+// OmitCopy follows the last record. If OmitSeal could succeed, Write then seals the batch with a second, consecutive sync instead
+// of a copy. That halves the bytes, and damage to the batch is reported instead of repaired.
+func (b *Batch) OmitCopy() { b.omitsCopy = !b.needsSeal }
 
 // SealEarlierBatches makes Write of an empty batch seal the last frame, instead of adding one.
 func (b *Batch) SealEarlierBatches() { b.isSealOnly = true }

@@ -121,3 +121,15 @@ func TestUnsealedFrameIsRestoredFromTheCopyOfItsSealedSuccessor(t *testing.T) {
 		}
 	}
 }
+
+func TestDamageToAFrameThatOmitsItsCopyIsReported(t *testing.T) {
+	random, memory := newRandom(1), newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, random))
+	var batch Batch
+	batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, 2)}, 2)
+	batch.OmitCopy()
+	require.NoError(t, writeBusyEntry(log, 1), log.Write(&batch))
+	memory.Crash(nil)
+	locateLastFrame(log).applyDamage(t, memory, random)
+	requireLoss(t, newTestOptions(memory, random), wire.LossDamaged)
+}

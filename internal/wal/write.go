@@ -45,7 +45,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if err != nil {
 		return err
 	}
-	if !batch.isUnsealed {
+	if !batch.isUnsealed && !batch.omitsCopy {
 		l.retainPredecessor()
 	}
 	l.seals.isLastFrameBuffered = false
@@ -60,7 +60,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 
 	// A segment is reused only after the frames that replace its records have been sealed.
 	isUnsealed := batch.isUnsealed && deadCount == 0
-	written, err := l.writeBatch(header, batch, isUnsealed)
+	written, err := l.writeBatch(header, batch, isUnsealed || batch.omitsCopy)
 	if l.copies.predecessor = (frameHeader{}); err == nil {
 		err = l.sealFrame(&written, isUnsealed)
 	}
