@@ -21,7 +21,8 @@ type Run struct {
 	supervisor *Supervisor
 	label      string
 	cancel     context.CancelCauseFunc
-	done       chan struct{}
+	// finish runs once goroutineCount is zero.
+	finish func()
 
 	mutex          sync.Mutex
 	goroutineCount int
@@ -30,37 +31,49 @@ type Run struct {
 
 const profileLabelKey = "termraft_job"
 
-// runOnce runs job and returns, with the first error, when the job and all its children have returned.
-func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status) error {
+// runOnce runs job on the calling goroutine. Once the job and all its children have returned, handleResult gets the first
+// error, on a new goroutine: the last of those may be ending by runtime.Goexit.
+func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status, handleResult func(error)) {
 	run := &Run{
-		Leadership: leadership, supervisor: s, done: make(chan struct{}), goroutineCount: 1,
+		Leadership: leadership, supervisor: s, goroutineCount: 1,
 		label: fmt.Sprintf("%s term %d job %s", s.config.Label, leadership.Term, job.Name),
 	}
 	run.Context, run.cancel = context.WithCancelCause(context.WithValue(leadership.context, runKey{}, run))
-	if job.isChild {
-		// The term's context references this one until it is cancelled. A job's own handle stays valid for the term.
-		defer run.cancel(nil)
+	done, watched := make(chan struct{}), make(chan struct{})
+	cancelWatch := context.AfterFunc(run.Context, func() {
+		defer close(watched)
+		pprof.SetGoroutineLabels(context.Background())
+		s.watchStop(job, run, status, done)
+	})
+	run.finish = func() {
+		pprof.SetGoroutineLabels(context.Background())
+		if close(done); !cancelWatch() {
+			<-watched
+		}
+		if job.isChild {
+			// The term's context references this one until it is cancelled. A job's own handle stays valid for the term.
+			run.cancel(nil)
+		}
+		handleResult(run.err)
 	}
-	go run.execute(func() error { return job.Run(run) })
-	select {
-	case <-run.done:
-		return run.err
-	case <-run.Context.Done():
-	}
+	run.execute(func() error { return job.Run(run) })
+}
+
+// watchStop reports a run that is not done soon after its cancellation. It returns once done is closed.
+func (s *Supervisor) watchStop(job Job, run *Run, status *Status, done <-chan struct{}) {
 	s.setState(status, Stopping)
 	select {
-	case <-run.done:
+	case <-done:
 	case <-time.After(stuckTimeout.ToDuration(s.config.ElectionTimeout)):
 		s.setState(status, Stuck)
 		s.config.Counters.Stuck.Add(1)
 		s.addFaulty(1)
 		s.config.Replica.HandleFailure("leader job ignores cancellation",
-			fmt.Errorf("job %q of term %d is stuck:\n%s", job.Name, leadership.Term, findStacks(run.label)))
-		<-run.done
+			fmt.Errorf("job %q of term %d is stuck:\n%s", job.Name, run.Leadership.Term, findStacks(run.label)))
+		<-done
 		s.addFaulty(-1)
 		s.config.Counters.Stuck.Add(-1)
 	}
-	return run.err
 }
 
 // execute runs function as one of the run's goroutines, which goroutineCount already includes.
@@ -75,7 +88,7 @@ func (r *Run) execute(function func() error) {
 		}
 		r.goroutineCount--
 		if r.goroutineCount == 0 {
-			close(r.done)
+			r.supervisor.goroutines.Go(r.finish)
 		}
 	})
 }
@@ -93,11 +106,13 @@ func (r *Run) Go(name string, function func(ctx context.Context) error) {
 	}
 	r.mutex.Unlock()
 	if isRunning {
-		go r.execute(func() error {
-			if err := function(r.Context); err != nil {
-				return fmt.Errorf("child %q: %w", name, err)
-			}
-			return nil
+		r.supervisor.goroutines.Go(func() {
+			r.execute(func() error {
+				if err := function(r.Context); err != nil {
+					return fmt.Errorf("child %q: %w", name, err)
+				}
+				return nil
+			})
 		})
 		return
 	}

@@ -79,7 +79,10 @@ func (s *Supervisor) superviseChild(child Job, leadership *Leadership) {
 	}
 	s.childStatuses[status] = struct{}{}
 	s.mutex.Unlock()
-	s.runForTerm(child, leadership, status)
+	s.runForTerm(&termRuns{job: child, leadership: leadership, status: status, handleEnd: func() { s.removeChild(status) }})
+}
+
+func (s *Supervisor) removeChild(status *Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.childStatuses, status)

@@ -115,7 +115,7 @@ func (s *Supervisor) refresh() {
 	for i, isActive := range s.isActive {
 		if !isActive {
 			s.isActive[i] = true
-			s.goroutines.Go(func() { s.superviseJob(i) })
+			s.goroutines.Go(func() { s.superviseJob(i, nil) })
 		}
 	}
 }
@@ -135,55 +135,72 @@ func (s *Supervisor) GetDetachedRun() *Run {
 // Wait blocks until every run has returned. The last term must have ended.
 func (s *Supervisor) Wait() { s.goroutines.Wait() }
 
-func (s *Supervisor) superviseJob(index int) {
-	var previous *Leadership
-	for {
-		s.mutex.Lock()
-		leadership := s.current
-		isDone := leadership == nil || leadership == previous
-		s.isActive[index] = !isDone
-		s.mutex.Unlock()
-		if isDone {
-			return
-		}
-		s.runForTerm(s.config.Jobs[index], leadership, &s.statuses[index])
-		previous = leadership
+// superviseJob runs the job at index in the current term, unless that is previous, and then in the later ones.
+func (s *Supervisor) superviseJob(index int, previous *Leadership) {
+	s.mutex.Lock()
+	leadership := s.current
+	isDone := leadership == nil || leadership == previous
+	s.isActive[index] = !isDone
+	s.mutex.Unlock()
+	if !isDone {
+		s.runForTerm(&termRuns{
+			job: s.config.Jobs[index], leadership: leadership, status: &s.statuses[index],
+			handleEnd: func() { s.superviseJob(index, leadership) },
+		})
 	}
 }
 
-// runForTerm runs job, and restarts it with backoff, until it succeeds or the term ends.
-func (s *Supervisor) runForTerm(job Job, leadership *Leadership, status *Status) {
-	timeout, failureCount := s.config.ElectionTimeout, 0
-	for leadership.context.Err() == nil {
-		startedAt := time.Now()
-		s.recordStart(status, leadership.Term)
-		successTimer := time.AfterFunc(healthyRunDuration.ToDuration(timeout), func() { s.recordSuccess(job.Name, leadership) })
-		err := s.runOnce(job, leadership, status)
+// termRuns is the series of one job's runs in one term.
+type termRuns struct {
+	job          Job
+	leadership   *Leadership
+	status       *Status
+	failureCount int
+	handleEnd    func()
+}
+
+// runForTerm runs the job, and restarts it with backoff, until it succeeds or the term ends. It then calls t.handleEnd,
+// possibly on another goroutine, so that no goroutine only waits for a running job.
+func (s *Supervisor) runForTerm(t *termRuns) {
+	if t.leadership.context.Err() != nil {
+		t.handleEnd()
+		return
+	}
+	startedAt, healthyDuration := time.Now(), healthyRunDuration.ToDuration(s.config.ElectionTimeout)
+	s.recordStart(t.status, t.leadership.Term)
+	successTimer := time.AfterFunc(healthyDuration, func() { s.recordSuccess(t.job.Name, t.leadership) })
+	s.runOnce(t.job, t.leadership, t.status, func(err error) {
 		successTimer.Stop()
 		if err == nil {
-			s.recordSuccess(job.Name, leadership)
-			s.setState(status, Done)
+			s.recordSuccess(t.job.Name, t.leadership)
+			s.setState(t.status, Done)
+			t.handleEnd()
 			return
 		}
-		s.setState(status, Restarting)
-		if time.Since(startedAt) > healthyRunDuration.ToDuration(timeout) {
-			failureCount = 0
+		if time.Since(startedAt) > healthyDuration {
+			t.failureCount = 0
 		}
-		failureCount++
-		// A call can fail an instant before the context is cancelled, so the failure is recorded after the backoff.
-		select {
-		case <-leadership.context.Done():
-			if !errors.Is(err, guard.ErrPanic) {
-				return
-			}
-		case <-time.After(minBackoff.ToDuration(timeout) << min(failureCount, 7)):
+		s.backOff(t, err)
+		s.runForTerm(t)
+	})
+}
+
+// backOff waits after a run has failed with err, and records that unless the term has ended.
+func (s *Supervisor) backOff(t *termRuns, err error) {
+	s.setState(t.status, Restarting)
+	t.failureCount++
+	// A call can fail an instant before the context is cancelled, so the failure is recorded after the backoff.
+	select {
+	case <-t.leadership.context.Done():
+		if !errors.Is(err, guard.ErrPanic) {
+			return
 		}
-		s.recordFailure(status, err)
-		s.config.Replica.HandleFailure("leader job failed",
-			fmt.Errorf("job %q, term %d: %w", job.Name, leadership.Term, err))
-		if failureCount >= maxFailures {
-			s.avoidLeadership(job.Name, leadership.Term)
-		}
+	case <-time.After(minBackoff.ToDuration(s.config.ElectionTimeout) << min(t.failureCount, 7)):
+	}
+	s.recordFailure(t.status, err)
+	s.config.Replica.HandleFailure("leader job failed", fmt.Errorf("job %q, term %d: %w", t.job.Name, t.leadership.Term, err))
+	if t.failureCount >= maxFailures {
+		s.avoidLeadership(t.job.Name, t.leadership.Term)
 	}
 }
 
