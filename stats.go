@@ -109,6 +109,8 @@ type Stats struct {
 	// SleepingGroups is the number of idle groups that cost this host no heartbeat and no timer. PendingWithdrawals counts
 	// the notices of changes in such groups that peers have yet to acknowledge.
 	SleepingGroups, PendingWithdrawals int64
+	// DeferredGroupTasks counts the elections, rejoins and handovers of idle groups that wait for their turn.
+	DeferredGroupTasks int64
 	// BlockedCallers is the number of goroutines that wait for a proposal or a read barrier.
 	BlockedCallers int64
 	// SessionValueBytes is the used part of [Config].MaxSessionValueBytes. SessionValuesEvicted counts the values that
@@ -177,7 +179,8 @@ func (h *Host) Stats() Stats {
 		PendingBytes: h.quota.Bytes.Load(), BlockedCallers: h.quota.BlockedCount.Load(), LogMemoryBytes: s.MemoryBytes.Load(),
 		BatchMemoryBytes: s.BatchBytes.Load(),
 		QueriedReads:     s.QueriedReads.Load(), SleepingGroups: s.SleepingReplicas.Load(), PendingWithdrawals: s.Withdrawals.Load(),
-		DiskBytes: h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
+		DeferredGroupTasks: s.WaitingInWindows.Load(),
+		DiskBytes:          h.engine.Storage.Log.DiskBytes(), LoopSteps: s.Steps.Load(), Syncs: s.Syncs.Load(),
 		UnsealedSyncs: s.UnsealedSyncs.Load(), OverlappingSyncs: s.OverlappingSyncs.Load(),
 		SnapshotsSaved: s.SnapshotsSaved.Load(), SnapshotsReceived: s.SnapshotsReceived.Load(),
 		SnapshotsStreamed: s.SnapshotsStreamed.Load(),

@@ -29,8 +29,10 @@ local decision of one loop, and needs no message. Since [reads](read-queries.md)
 | at which the peer drops what it has accepted | `NO_DROP_AT_GAP` |
 | An announcement from before the last exchange is ignored | `NO_AGE_CHECK` |
 | An acknowledgement does not cover the withdrawals of its own step, which can follow the exchange | `NO_REPETITION_OF_LAST_STEP` |
-| Another boot resets the exchange, | `NO_RESET_AT_BOOT` |
-| and an acknowledgement names the boot that it is for | `NO_BOOT_IN_ACKNOWLEDGEMENT` |
+| Another boot resets the exchange | `NO_RESET_AT_BOOT` |
+
+An acknowledgement also names the boot that it is for. The model passes without that, because a wrong one causes a gap. It only keeps a leader from
+counting such an acknowledgement as contact.
 
 These are not modelled, and follow from reading the code:
 

@@ -84,6 +84,7 @@ func listHostValues(s *hostSample) []value {
 		newGauge("queried_reads", s.QueriedReads, "Read requests that wait for the answers of other hosts."),
 		newCounter("unsealed_syncs_total", s.UnsealedSyncs, "Batches of the log that were written only once."),
 		newCounter("overlapping_syncs_total", s.OverlappingSyncs, "Batches of the log that were started before an earlier one had ended."),
+		newGauge("deferred_group_tasks", s.DeferredGroupTasks, "Elections, rejoins and handovers of idle groups that wait."),
 		newGauge("sleeping_groups", s.SleepingGroups, "Idle groups without heartbeats and timers."),
 		newGauge("pending_withdrawals", s.PendingWithdrawals, "Changes of such groups that peers have yet to acknowledge."),
 		newCounter("snapshots_saved_total", s.SnapshotsSaved, "Snapshots taken of local state machines."),

@@ -131,11 +131,7 @@ inline send_exchange(host) {
 	exchanges[host].acknowledged = hosts[host].received
 }
 
-#ifdef NO_BOOT_IN_ACKNOWLEDGEMENT
-#define IS_OWN_BOOT(host) true
-#else
 #define IS_OWN_BOOT(host) (exchanges[1 - host].acknowledged_boot == hosts[host].boot)
-#endif
 #ifdef NO_REPETITION_OF_LAST_STEP
 #define IS_ACKNOWLEDGED(host) (hosts[host].withdrawal <= hosts[host].since)
 #else

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -62,8 +63,10 @@ type replicas struct {
 	reviewedPhase clientPhase
 	// creationErr is why no group could be created at the last review, or nil.
 	creationErr error
-	// memberHosts caches listMemberHosts, and is nil if a membership has changed since.
-	memberHosts []wire.HostID
+	// memberHosts caches listMemberHosts, and is nil if that has changed since. memberCounts holds the number of
+	// stored memberships that have each host.
+	memberHosts  []wire.HostID
+	memberCounts map[wire.HostID]int
 }
 
 type clientPhase struct{ isVerified, hasAnswer, canEnroll, isCatalogComplete bool }
@@ -98,7 +101,8 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		r.sent = nil
 	}
 	if summary.Latest != r.summary.Latest {
-		a.replicas.memberHosts = nil
+		a.replicas.countMembers(summary.Latest, 1)
+		a.replicas.countMembers(r.summary.Latest, -1)
 	}
 	if r.summary.IsRemoved && r.summary.Latest != nil && summary.Latest == nil && r.isListed(a.self) &&
 		r.record.Lineage == r.summary.Latest.Lineage {
@@ -136,20 +140,37 @@ func (a *Agent) handleContactedGroup(contact loop.Contact) {
 	}
 }
 
+// countMembers adds delta to the memberCounts of the hosts of membership, which may be nil.
+func (s *replicas) countMembers(membership *wire.Membership, delta int) {
+	if membership == nil {
+		return
+	}
+	if s.memberCounts == nil {
+		s.memberCounts = map[wire.HostID]int{}
+	}
+	for _, host := range membership.ListHosts() {
+		s.memberCounts[host] += delta
+		if count := s.memberCounts[host]; count == 0 || count == delta {
+			s.memberHosts = nil
+		}
+		if s.memberCounts[host] == 0 {
+			delete(s.memberCounts, host)
+		}
+	}
+}
+
 // listMemberHosts returns the other hosts of the stored memberships. The caller must not modify the result.
 func (a *Agent) listMemberHosts() []wire.HostID {
 	if a.replicas.memberHosts == nil {
-		hosts := []wire.HostID{}
-		for _, r := range a.replicas.list {
-			if r.summary.Latest != nil {
-				hosts = append(hosts, r.summary.Latest.ListHosts()...)
-			}
-		}
+		hosts := slices.AppendSeq([]wire.HostID{}, maps.Keys(a.replicas.memberCounts))
 		hosts = slices.DeleteFunc(sortHosts(hosts), func(host wire.HostID) bool { return host == a.self })
 		a.replicas.memberHosts = slices.Clip(slices.Clone(hosts))
 	}
 	return a.replicas.memberHosts
 }
+
+// reviewDelayPerReplica lengthens the interval between two reviews, by about twenty times their cost.
+const reviewDelayPerReplica = 50 * time.Microsecond
 
 // reviewReplicas reconciles every replica when the client's phase has changed, and twice in each election timeout while
 // any replica is unsettled.
@@ -168,7 +189,7 @@ func (a *Agent) reviewReplicas() {
 	}
 	s.reviewedPhase = phase
 	s.hasUnsettled = false
-	s.reviewAt = a.scheduleStep(replicaReviewInterval.ToDuration(a.config.ElectionTimeout))
+	s.reviewAt = a.scheduleStep(replicaReviewInterval.ToDuration(a.config.ElectionTimeout) + time.Duration(len(s.list))*reviewDelayPerReplica)
 	_, s.creationErr = a.GetHealth()
 	lacksGroup := !phase.hasAnswer
 	for _, r := range s.list {

@@ -168,11 +168,22 @@ func NewLogOptions(fs vfs.FS, directory string) wal.Options {
 	return wal.Options{FS: fs, Directory: directory, Random: newRandom(), RunConcurrently: wal.RunOnTwoGoroutines}
 }
 
+// pollDelayPerGroup bounds the delay that the cost of a poll adds, since a poll may also have waited.
+const pollDelayPerGroup = 20 * time.Microsecond
+
+func (h *Host) countGroups() int {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return len(h.groups)
+}
+
 // WaitUntil polls isDone until it returns true, ctx is done, or the host has closed.
 func (h *Host) WaitUntil(ctx context.Context, interval time.Duration, isDone func() bool) error {
-	for startedAt := time.Now(); !isDone(); {
+	for startedAt, polledAt := time.Now(), time.Now(); !isDone(); polledAt = time.Now() {
+		// A short wait ends promptly, and a poll that visits every group takes at most a tenth of the time.
+		delay := min(interval, time.Millisecond+time.Since(startedAt)/8)
 		select {
-		case <-time.After(min(interval, time.Millisecond+time.Since(startedAt)/8)): // so a short wait ends promptly
+		case <-time.After(max(delay, min(9*time.Since(polledAt), time.Duration(h.countGroups())*pollDelayPerGroup))):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-h.closed:

@@ -9,12 +9,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Every campaign stays open, and its retransmissions compete with the groups that have yet to start one.
-func TestElectionTimersRunAtABoundedRate(t *testing.T) {
-	const groupCount, burstCount, countPerMillisecond = 4000, 2048, 5
+// The other voter is down, so each slot of the window lasts until the first tick after its timeout.
+func TestUnansweredCampaignsFillTheWindowInTurn(t *testing.T) {
+	const groupCount, windowSize, minSlotMilliseconds, maxSlotMilliseconds = 4000, 250, 100, 200
 	h := newRestartedHost(1, groupCount, 1)
 	h.runStep(nil, nil) // starts the groups and arms their timers
-	for elapsed := 1; elapsed <= 500; elapsed++ {
+	for elapsed := range 1000 {
 		h.runStep(nil, nil)
 		campaignCount := 0
 		for _, group := range h.groups {
@@ -22,9 +22,8 @@ func TestElectionTimersRunAtABoundedRate(t *testing.T) {
 				campaignCount++
 			}
 		}
-		limit := burstCount + countPerMillisecond*(elapsed-1)
-		// The timers run in batches, a few milliseconds apart.
-		if least := min(groupCount, limit-4*countPerMillisecond); campaignCount > limit || campaignCount < least {
+		least, limit := windowSize*(1+elapsed/maxSlotMilliseconds), windowSize*(1+(elapsed+1)/minSlotMilliseconds)
+		if campaignCount > limit || campaignCount < least {
 			t.Fatalf("%d groups campaign after %d ms, expected %d to %d", campaignCount, elapsed, least, limit)
 		}
 	}

@@ -119,6 +119,10 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		l.handleUndeliverable(r, from)
 		return
 	}
+	if envelope.Kind == wire.KindMemberQuery && r.isAsleep && l.hasManyGroups() {
+		r.raft.Step(from, envelope, body) // a host that has lost its disk asks about all its groups at once
+		return
+	}
 	l.wakeReplica(r)
 	switch envelope.Kind {
 	case wire.KindForward:

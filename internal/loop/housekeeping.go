@@ -122,10 +122,14 @@ func (l *Loop) maintainReplica(r *replica) {
 // dirty, which ends its idleness.
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	last := r.raft.GetLastIndex()
-	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last {
+	isLeaderless := r.raft.GetLeader() == 0 && l.hasManyGroups()
+	if isLeaderless {
+		last = r.raft.GetCommit() // only a leader can decide on the later entries
+	}
+	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last && !isLeaderless {
 		return false
 	}
-	isHealthy := !r.raft.HasApplyFault() && r.raft.GetLeader() != 0 && !r.raft.HasUnpromotedMember() &&
+	isHealthy := !r.raft.HasApplyFault() && (r.raft.GetLeader() != 0 || isLeaderless) && !r.raft.HasUnpromotedMember() &&
 		l.disk.err == nil
 	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now) &&
 		!l.receiver.IsReceiving(r.id)

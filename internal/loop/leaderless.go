@@ -14,6 +14,8 @@ const lostMajorityAdvice = "start each host on the directory that it used last, 
 	"otherwise stop the hosts whose directories were copied or have new addresses, and run `termraft adopt --confirm` (AdoptDataDir) " +
 	"on those; as the last resort, recover the group from the remaining replicas"
 
+var errLeaderlessUnderLoad = errors.New("this replica waits for a leader to accept it, and its host is short of CPU time")
+
 var leaderlessErrors = [...]error{
 	raft.LeaderlessLostMajority: errors.New("a majority of the voters has lost or copied its data, has moved it to a new " +
 		"address, or runs on other directories than those that last voted; " + lostMajorityAdvice),
@@ -40,6 +42,9 @@ func (l *Loop) getStatusError(r *replica) error {
 	if r.raft.GetLeader() == 0 {
 		reason := r.raft.GetLeaderlessReason()
 		groupErr, hostErr = leaderlessErrors[reason], l.cluster.err
+		if _, isSaturated := l.GetLoad(); isSaturated && reason == raft.LeaderlessUnaccepted {
+			groupErr = errLeaderlessUnderLoad // that reason follows from a timeout alone
+		}
 		if hosts := l.peers.ListRestoreWitnesses(); len(hosts) > 0 && r.raft.IsLeaderOverdue() {
 			groupErr = fmt.Errorf("this host was restored, and serves once every voter of its groups has answered; "+
 				"start hosts %v on their restored directories; if such a directory was copied or has a new address, and is "+

@@ -72,7 +72,13 @@ func (l *Loop) updatePriority() {
 	}
 	l.addLogRecord(record)
 	for _, r := range l.running {
-		if r.raft.IsLeader() && priority <= wire.PrioritySlow {
+		switch {
+		case !r.raft.IsLeader() || priority > wire.PrioritySlow:
+		case r.isAsleep && l.hasManyGroups():
+			if l.isIneligible() {
+				l.queueInWindow(handoverWindow, r)
+			}
+		default:
 			r.raft.YieldToBetterHost()
 			l.markDirty(r)
 		}
@@ -83,6 +89,9 @@ func (l *Loop) updatePriority() {
 		}
 	}
 }
+
+// isIneligible reports whether the host hands over even its idle groups.
+func (l *Loop) isIneligible() bool { return l.environment.Priority == wire.PriorityIneligible }
 
 // rebalance offers a few leaderships to hosts that have less load.
 func (l *Loop) rebalance() {
@@ -101,21 +110,31 @@ func (l *Loop) rebalance() {
 	}
 	l.balancer.IsOverloaded = l.running[0].group.Quota.Host.IsLimiting()
 	plan := l.balancer.MakePlan(e.Now, e.ElectionTimeout, e.LeaderCount, e.Load, l.peerLoads)
-	if !plan.HasBudget() {
+	if !plan.HasBudget() || l.countWaitingInWindows() > l.getGroupsPerTick() { // the loads are about to change
 		return
 	}
 	for _, r := range l.listLeadersByWeight() {
-		if plan.HasBudget() && r.raft.OfferLeadership(plan.Take) {
+		hasFreeSlot := !l.hasManyGroups() || l.windows[handoverWindow].usedCount < l.getWindowSize(handoverWindow)
+		if plan.HasBudget() && hasFreeSlot && r.raft.OfferLeadership(plan.Take) {
+			l.takeSlot(handoverWindow, r)
 			l.markDirty(r)
 		}
 	}
 }
 
-// listLeadersByWeight returns the replicas that lead, heaviest first. Equal ones begin at a random replica.
+// listLeadersByWeight returns the replicas that lead, heaviest first. Equal ones begin at a random replica. Those that sleep
+// are all equal, so it takes only those among one tick's share of the replicas.
 func (l *Loop) listLeadersByWeight() (leaders []*replica) {
 	start := l.environment.Random.IntN(len(l.running))
-	for i := range l.running {
-		if r := l.running[(start+i)%len(l.running)]; r.raft.IsLeader() {
+	sampleCount := max(l.getGroupsPerTick(), defaultGroupsPerTick)
+	isSampled := len(l.running) > sampleCount
+	for i := range min(len(l.running), sampleCount) {
+		if r := l.running[(start+i)%len(l.running)]; r.raft.IsLeader() && (r.isAsleep || !isSampled) {
+			leaders = append(leaders, r)
+		}
+	}
+	for i := 0; i < len(l.awake) && isSampled; i++ {
+		if r := l.awake[i]; r.raft.IsLeader() {
 			leaders = append(leaders, r)
 		}
 	}

@@ -178,6 +178,7 @@ type Loop struct {
 	proposing []*replica
 	// awake holds the running replicas that do not sleep, and until the next tick some that have stopped.
 	awake    []*replica
+	windows  [windowCount]window
 	sleepers sleepers
 	slots    []slot // see raft.Replica.GetSlot
 
@@ -205,10 +206,11 @@ type Loop struct {
 	applyItems     []task.ApplyItem
 	peakApplyItems int // since the last tick
 	// The remaining fields are scratch space.
-	activeLinks []*health.Link
-	peerLoads   []int
-	envelope    wire.Envelope
-	decoder     wire.Decoder
+	activeLinks   []*health.Link
+	expiredTimers []*replica
+	peerLoads     []int
+	envelope      wire.Envelope
+	decoder       wire.Decoder
 }
 
 // New returns the loop of a host that has recovered and migrated stored. now is a positive monotonic time.
@@ -220,7 +222,7 @@ func New(config Config, stored *wire.StoredHost, now time.Duration) *Loop {
 	}
 	boot := wire.BootID(l.environment.DrawID())
 	l.environment.Boot = boot
-	l.timers = timers{tickAt: now, electionAt: raft.Never, noticeAt: raft.Never, linkCheckAt: raft.Never, exchangeAt: raft.Never}
+	l.timers = timers{tickAt: now, noticeAt: raft.Never, linkCheckAt: raft.Never, exchangeAt: raft.Never}
 	l.monitor = health.NewMonitor(now, config.ElectionTimeout)
 	l.priority = leadership.PriorityTracker{ElectionTimeout: config.ElectionTimeout, IgnoresSlowness: config.DisableBalancing}
 	for i := range stored.Groups {

@@ -24,7 +24,9 @@ func (l *Loop) handlePeerTermination(p *peer.Peer) {
 	l.resetExchange(p.Link)
 	for _, r := range l.running {
 		r.raft.HandleHostTermination(p.Link)
-		l.markDirty(r)
+		if !l.deferWake(r) {
+			l.markDirty(r)
+		}
 	}
 }
 

@@ -20,11 +20,13 @@ type replica struct {
 	group *task.Group
 
 	// These flags say that the replica is in the corresponding list of the Loop.
-	isDirty, isProposing, isWriteQueued, isElectionWatched, isNoticeQueued bool
+	isDirty, isProposing, isWriteQueued, isNoticeQueued bool
 	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
 	isIdle bool
 	// isAsleep says that the replica runs, and gets no Tick. isListedAsAwake says that it is in Loop.awake.
 	isAsleep, isListedAsAwake bool
+	// mayHaveSlot is false only if windows has no slot.
+	mayHaveSlot bool
 	// hasCalls is set by every submission, and cleared by a housekeeping that finds no call. While it is clear, a flush
 	// leaves calls alone, which saves most followers their cache misses.
 	hasCalls   bool
@@ -46,6 +48,9 @@ type replica struct {
 	leaderLoss  leaderLoss
 	// handoverReason is the last one that was logged for the current leadership.
 	handoverReason string
+	// watchedDeadline is that of the replica's element of timers.elections, or zero.
+	watchedDeadline time.Duration
+	windows         windowState
 }
 
 func (l *Loop) addReplica(stored *wire.StoredGroup) *replica {
@@ -179,6 +184,7 @@ func (l *Loop) flushReplica(r *replica) {
 	l.collectRequestedWork(r)
 	l.queueWrite(r)
 	l.watchTimers(r)
+	l.releaseFinishedSlots(r)
 	r.enterFastPath()
 	l.publishView(r, r.raft.GetLastIndex() == 0) // the creation of a group waits for its replicas' ids
 }

@@ -49,13 +49,26 @@ func (l *Loop) requestHousekeeping(r *replica) {
 	l.wakeReplica(r)
 }
 
-// wakeReplicasIf calls needsTick on every running replica.
-func (l *Loop) wakeReplicasIf(needsTick func(*raft.Replica) bool) {
+// wakeReplicasIf passes the change of a peer to every running replica. isAffected reports whether it concerns one.
+func (l *Loop) wakeReplicasIf(isAffected func(*raft.Replica) bool) {
 	for _, r := range l.running {
-		if needsTick(&r.raft) {
+		if isAffected(&r.raft) && !l.deferWake(r) {
 			l.wakeForTick(r)
 		}
 	}
+}
+
+// deferWake reports whether r, which a change of a peer concerns, can sleep on until a window admits it.
+func (l *Loop) deferWake(r *replica) bool {
+	switch {
+	case !r.isAsleep || !l.hasManyGroups() || r.raft.IsLeader() && !r.raft.HasSupportedQuorum():
+		return false
+	case r.raft.IsLeader():
+		l.queueInWindow(rejoinWindow, r)
+	default:
+		l.watchElection(r)
+	}
+	return true
 }
 
 // WakeGroup says that the faults of the jobs of Group have changed.
@@ -73,7 +86,10 @@ func (l *Loop) IsAsleep(id wire.GroupID) bool {
 }
 
 func (l *Loop) canSleep(r *replica) bool {
-	return r.isIdle && r.raft.CanSleep() && (r.machine.detector == nil || !r.machine.detector.HasCheckInProgress())
+	// The holder of a slot stays awake for its work, and a sleeper that waits for one has its work deferred.
+	canDefer := l.hasManyGroups() && (!r.raft.IsLeader() || !r.hasSlot(rejoinWindow) && !r.hasSlot(handoverWindow))
+	return r.isIdle && r.raft.CanSleep(canDefer) &&
+		(r.machine.detector == nil || !r.machine.detector.HasCheckInProgress() || !r.raft.HasTrustedLeader())
 }
 
 // sleepIfIdle reports whether r, which has just had its Tick, has fallen asleep.
@@ -85,6 +101,13 @@ func (l *Loop) sleepIfIdle(r *replica) bool {
 	r.raft.Sleep()
 	l.sleepers.count++
 	l.publishProgress(r)
+	l.watchElection(r)
+	if r.raft.HasUnsettledFollower() {
+		l.queueInWindow(rejoinWindow, r)
+	}
+	if r.raft.IsLeader() && l.isIneligible() {
+		l.queueInWindow(handoverWindow, r)
+	}
 	return true
 }
 

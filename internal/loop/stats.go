@@ -28,6 +28,8 @@ type Stats struct {
 	QueriedReads atomic.Int64
 	// SleepingReplicas counts those without a Tick, and Withdrawals those that a peer has yet to acknowledge.
 	SleepingReplicas, Withdrawals atomic.Int64
+	// WaitingInWindows counts the elections, rejoins and handovers that wait for a slot.
+	WaitingInWindows atomic.Int64
 	// Handovers counts, on a draining host, the leaderships that another replica could take over.
 	Handovers atomic.Int64
 	// IsWriting says that something has yet to become durable, and IsDraining that SetDraining is in effect.
@@ -67,6 +69,7 @@ func (l *Loop) publishStats() {
 			withdrawalCount += link.CountWithdrawals()
 		}
 		s.SleepingReplicas.Store(int64(l.sleepers.count))
+		s.WaitingInWindows.Store(int64(l.countWaitingInWindows()))
 		s.Withdrawals.Store(int64(withdrawalCount))
 		s.InflightBytes.Store(int64(inflightBytes))
 	}

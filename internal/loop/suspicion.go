@@ -109,13 +109,14 @@ func (l *Loop) publishSuspicion(p *peer.Peer) {
 		return
 	}
 	link.Suspected = !link.Suspected
+	link.MemberQueryCount = 0
 	l.recordBrokenLink(p)
 	if link.Suspected {
 		l.stats.Suspicions.Add(1)
 		l.peers.RequestFrame(p, wire.LaneControl)
 	}
 	for _, r := range l.running {
-		if r.raft.HandleSuspicion(link) {
+		if r.raft.HandleSuspicion(link) && !l.deferWake(r) {
 			l.markDirty(r)
 		}
 	}

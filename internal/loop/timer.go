@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
@@ -16,12 +15,7 @@ type timers struct {
 	// replica has been flushed since the last. See idle.go.
 	intervalCount int
 	hasWork       bool
-	// elections lists the replicas whose election deadline precedes their next Tick.
-	elections  fifo.Queue[*replica]
-	electionAt time.Duration
-	// electionsChargedUntil advances by electionInterval for each timer that runs. None runs while it is in the
-	// future, which limits their rate.
-	electionsChargedUntil time.Duration
+	elections     electionTimers
 	// ticks holds the most recent ticks, latest first.
 	ticks [maxTicksPerRound]tickRecord
 	// heartbeatsAt is the time of the last tick that has not omitted its heartbeats.
@@ -38,7 +32,7 @@ type timers struct {
 func (l *Loop) GetDeadline() time.Duration {
 	t := &l.timers
 	deadline := min(t.tickAt, t.exchangeAt, l.getHousekeepingDeadline())
-	if len(l.environment.FlushDue) > 0 {
+	if len(l.environment.FlushDue) > 0 || l.hasWindowWork() {
 		return l.environment.Now
 	}
 	if l.peers.IsVerifying() {
@@ -47,7 +41,7 @@ func (l *Loop) GetDeadline() time.Duration {
 	if !l.holds.Frames {
 		deadline = min(deadline, t.noticeAt)
 	}
-	return min(deadline, t.electionAt, t.linkCheckAt, l.environment.GetFastQuorumDeadline())
+	return min(deadline, t.elections.getDeadline(), t.linkCheckAt, l.environment.GetFastQuorumDeadline())
 }
 
 func (l *Loop) runTimers() {
@@ -63,9 +57,10 @@ func (l *Loop) runTimers() {
 	if now >= t.linkCheckAt {
 		l.checkLinks()
 	}
-	if now >= t.electionAt && !l.peers.IsVerifying() {
+	if now >= t.elections.getDeadline() && !l.peers.IsVerifying() {
 		l.runElectionTimers()
 	}
+	l.admitToWindows()
 	if now >= t.noticeAt {
 		l.sendCommitNotices()
 	}
@@ -80,56 +75,6 @@ func (l *Loop) sendCommitNotices() {
 	l.environment.SendPostponedMessages()
 	t.notices = t.notices[:0]
 	t.noticeAt = raft.Never
-}
-
-// A host runs election timers at a bounded rate, after a burst. Unbounded, the campaigns of tens of thousands of groups
-// delay the heartbeats of those that have already won, which then campaign again.
-const (
-	electionInterval = 200 * time.Microsecond
-	electionBurst    = 2048 * electionInterval
-)
-
-// runElectionTimers serves the expired timers in turn.
-func (l *Loop) runElectionTimers() {
-	t := &l.timers
-	now := l.environment.Now
-	t.electionAt = raft.Never
-	t.electionsChargedUntil = max(t.electionsChargedUntil, now-electionBurst)
-	for range t.elections.GetLength() {
-		if t.electionsChargedUntil >= now {
-			t.electionAt = now + 16*electionInterval
-			return
-		}
-		r := t.elections.GetItems()[0]
-		t.elections.Drop(1)
-		r.isElectionWatched = false
-		if r.isAsleep {
-			continue
-		}
-		if r.raft.GetDeadline() > now {
-			l.watchElection(r)
-			continue
-		}
-		if !r.raft.IsDormant() { // otherwise the groups that wait for the catalog would delay its election
-			t.electionsChargedUntil += electionInterval
-		}
-		r.raft.HandleDeadline()
-		l.markDirty(r)
-	}
-}
-
-// watchElection adds r to the election timer if its deadline may precede its next Tick.
-func (l *Loop) watchElection(r *replica) {
-	t := &l.timers
-	e := &l.environment
-	lastTickOfRound := t.tickAt + e.GetRoundInterval() - e.GetHeartbeatInterval()
-	if deadline := r.raft.GetDeadline(); deadline < lastTickOfRound {
-		t.electionAt = min(t.electionAt, deadline)
-		if !r.isElectionWatched {
-			r.isElectionWatched = true
-			t.elections.Push(r)
-		}
-	}
 }
 
 // watchTimers adds r to the timers that it needs before the next tick.
@@ -189,6 +134,7 @@ func (l *Loop) tick() {
 	e.ExpireReadQueries()
 	l.restartHousekeeping()
 	e.TickSharedLinks()
+	l.expireSlots()
 	l.sweepSleepers()
 	l.awake = slices.DeleteFunc(l.awake, func(r *replica) bool {
 		r.isListedAsAwake = r.group != nil && l.tickReplica(r)
@@ -203,14 +149,17 @@ func (l *Loop) tick() {
 func (l *Loop) tickReplica(r *replica) bool {
 	e := &l.environment
 	isDue := (uint64(r.group.RunningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
-	switch {
-	case !isDue:
-	case r.raft.Tick():
-		l.markDirty(r)
-	case l.sleepIfIdle(r):
-		return false
-	default:
-		l.watchElection(r)
+	if isDue = isDue || r.mayHaveSlot && r.raft.IsLeader(); isDue { // a rejoin takes several Ticks
+		needsFlush := r.raft.Tick()
+		l.releaseFinishedSlots(r)
+		if l.sleepIfIdle(r) {
+			return false
+		}
+		if needsFlush {
+			l.markDirty(r)
+		} else {
+			l.watchElection(r)
+		}
 	}
 	// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
 	if isDue || r.hasCalls && e.Now-r.callsSince >= minExpiringCallAge.ToDuration(e.ElectionTimeout) && !r.applier.isWaiting {

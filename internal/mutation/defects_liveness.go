@@ -25,5 +25,9 @@ var livenessDefects = []defect{
 	{"gap in the withdrawals is ignored", "raft/exchange.go", "m.Since > x.receivedStep && x.hasAnnouncements", "false"},
 	{"silent host keeps its announcements", "loop/exchange.go", "e.GetExchangeDeadline(link) <= e.Now", "false"},
 	{"return of a host wakes no leader", "loop/exchange.go", "return r.HasFollowerOn(link)", "return false"},
+	{"elections have no window", "loop/election_timer.go", "return !l.hasManyGroups() || r.hasCalls", "return true || r.hasCalls"},
+	{"call waits for the election window", "loop/election_timer.go", " || r.hasCalls && r.calls.CountRequests() > 0", ""},
+	{"sleeping replica has no election timer", "loop/election_timer.go", "nextTickAt = raft.Never", "return"},
+	{"drain leaves sleeping leaders", "loop/leadership.go", "l.queueInWindow(handoverWindow, r)", "_ = r"},
 	{"idle group keeps its heartbeats", "raft/leader.go", "r.announceLeadership(f)", "false"},
 }

@@ -183,9 +183,13 @@ func (r *Replica) isUpToDate(f *follower) bool {
 		len(f.inflight) == 0 && !f.isDamaged && !f.link.Suspected && isStorageKnown
 }
 
-// CanSleep reports whether Tick has nothing to do until the replica gets a message, a call or a change of its hosts.
-func (r *Replica) CanSleep() bool {
+// CanSleep reports whether Tick has nothing to do until the replica gets a message, a call or a change of its hosts. With
+// canDefer, the loop takes care of NeedsElectionTimer, of a silent follower and of a host that should not lead.
+func (r *Replica) CanSleep(canDefer bool) bool {
 	e, l := r.environment, r.leadership
+	if canDefer && l == nil && !r.HasTrustedLeader() {
+		return r.stability == nil || r.log.last == 0
+	}
 	if last, _ := r.GetStreamedIndexes(); r.commit != last || r.applied != last || !r.isSteady() || r.weight != policy.IdleWeight {
 		return false
 	}
@@ -193,15 +197,43 @@ func (r *Replica) CanSleep() bool {
 		return r.announcement.supporter != 0 && r.canSupport() && r.campaign == nil && r.timer.awaited == nil
 	}
 	isAwaited := func(f *follower) bool {
-		isAbsent := f.link.IsAbsent && f.mode != modeReplicate
-		return f.isRemoved() || !isAbsent && !r.isUpToDate(f)
+		isSilent := f.mode != modeReplicate && (f.link.IsAbsent || canDefer && !r.isResponsive(f))
+		return f.isRemoved() || !isSilent && !r.isUpToDate(f)
 	}
-	return e.IsProtocol6Finalized && e.Priority > wire.PrioritySlow && !r.needsAllHeartbeats() &&
-		!slices.ContainsFunc(l.followers, isAwaited) && r.GetEligibility().Level == policy.LevelEligible &&
-		hasQuorum(r.membership, func(voter wire.Member) bool {
-			f := l.findVoter(voter)
-			return voter == r.getSelf() || f != nil && f.isSupporting()
-		})
+	canLead := e.Priority > wire.PrioritySlow && r.GetEligibility().Level == policy.LevelEligible ||
+		canDefer && e.Priority <= wire.PrioritySlow && !r.isReportedIneligible()
+	return e.IsProtocol6Finalized && canLead && !r.needsAllHeartbeats() && !slices.ContainsFunc(l.followers, isAwaited) &&
+		r.HasSupportedQuorum()
+}
+
+// HasSupportedQuorum reports whether the leader and its supporters are a quorum.
+func (r *Replica) HasSupportedQuorum() bool {
+	return hasQuorum(r.membership, func(voter wire.Member) bool {
+		f := r.leadership.findVoter(voter)
+		return voter == r.getSelf() || f != nil && f.isSupporting()
+	})
+}
+
+// HasUnsettledFollower reports whether the replica leads, and a follower on a host that is not absent needs heartbeats.
+func (r *Replica) HasUnsettledFollower() bool {
+	return r.leadership != nil &&
+		slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return !f.isSupporting() && !f.link.IsAbsent })
+}
+
+// HasTrustedLeader reports whether the replica leads, or follows a leader that it does not suspect.
+func (r *Replica) HasTrustedLeader() bool { return r.GetLeader() != 0 && !r.isLeaderSuspected() }
+
+// NeedsElectionTimer reports whether the deadline of a sleeping replica counts.
+func (r *Replica) NeedsElectionTimer() bool {
+	return r.leadership == nil && !r.IsDormant() && (!r.hasAnnouncedLeader() || r.isLeaderSuspected())
+}
+
+// MayFindLeader reports whether the messages of a HandleDeadline can end in a leader.
+func (r *Replica) MayFindLeader() bool { return !r.state.Removed && r.canReachQuorum() }
+
+// IsBlockingCandidate reports whether the replica has refused a vote for its newer log, and has not campaigned since.
+func (r *Replica) IsBlockingCandidate() bool {
+	return r.timer.mustCampaign && r.campaign == nil && r.canCampaign(causeNoLeader)
 }
 
 // Sleep begins a period without Tick. CanSleep must hold.

@@ -173,6 +173,8 @@ type Link struct {
 	// IsAbsent says that the peer is down, or has sent no frame for an election timeout. Leaders sleep without it,
 	// and then set IsReturnAwaited.
 	IsAbsent, IsReturnAwaited bool
+	// MemberQueryCount is the number of groups that have asked their members about the current suspicion.
+	MemberQueryCount int
 	// IsAwaited asks the loop to check that the peer answers. The loop clears it.
 	IsAwaited bool
 	// Priority and Load come from the peer's latest frame. Load also counts the transfers that this host has begun

@@ -103,12 +103,16 @@ func (r *Replica) resignToFollowers() {
 	r.timer.resignedUntil = r.timer.deadline
 }
 
+// maxSuspicionQueries bounds the groups that ask their members about one suspicion. One query reaches all groups of a host.
+const maxSuspicionQueries = 256
+
 // scheduleEarlyPreVote queries the members while it waits for its turn. That makes them probe the leader, whose silence
 // they cannot notice unless something waits for it.
 func (r *Replica) scheduleEarlyPreVote() {
 	stagger := r.computeStagger()
 	r.timer.deadline = r.environment.Now + stagger
-	if stagger > 0 {
+	if leader := r.following.leader; stagger > 0 && leader.MemberQueryCount < maxSuspicionQueries {
+		leader.MemberQueryCount++
 		r.sendMemberQueries()
 	}
 }

@@ -63,6 +63,9 @@ func (r *Replica) SetWeight(weight int) {
 	r.weight = weight
 }
 
+// maxIdleWeight allows for the entries of an election or a promotion.
+const maxIdleWeight = policy.IdleWeight + 3
+
 // YieldToBetterHost starts a transfer if the replica leads although it cannot serve, or on a slow host while a
 // follower's is better. A slow host keeps a leadership that a caller chose.
 func (r *Replica) YieldToBetterHost() {
@@ -70,6 +73,8 @@ func (r *Replica) YieldToBetterHost() {
 	case l == nil || l.transfer.deadline != 0:
 	case r.shouldHandOver():
 		r.StepDown()
+	case r.environment.TicksPerRound > 1 && r.weight <= maxIdleWeight:
+		// No call gains from the move of thousands of idle groups, which would make the next host slow.
 	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
 		successor := r.selectSuccessor()
 		if successor != nil && successor.link.Priority > wire.PrioritySlow && !r.awaitsBetterSuccessor(successor) {

@@ -192,6 +192,7 @@ func TestSleepingLeaderLearnsOfAFollowersFault(t *testing.T) {
 		follower := s.getReplica(2).handle
 		lost := s.holdMessages(wire.KindHeartbeatResponse, 2, 1)
 		follower.JobsFaulty.Store(true)
+		s.getHost(2).process.PostEvent(loop.WakeGroup{Group: follower})
 		s.waitForFrames(lost).stop()
 		s.waitUntil(electionTimeout, "an awake leader", func() bool { return !s.isAsleep(1) })
 		follower.JobsFaulty.Store(false)
