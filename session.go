@@ -83,8 +83,12 @@ func (g *Group) ProposeOnce(ctx context.Context, client ClientID, sequence uint6
 
 // ProposeOnceAsync is [Group.ProposeOnce] without the wait.
 func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) *Future {
+	operation := newSessionCommand(client, sequence, data)
+	if g.host.quota.IsLimiting() && operation.Validate() == nil && g.refuseEarly(data) {
+		return &g.refusal
+	}
 	future := &Future{group: g.root}
-	g.prepareSessionProposal(&future.request, newSessionCommand(client, sequence, data))
+	g.prepareSessionProposal(&future.request, operation)
 	return g.submit(future)
 }
 
@@ -99,7 +103,8 @@ func (g *Group) prepareSessionProposal(call *request.Request, operation session.
 		call.Abort(fmt.Errorf("%w: %w", ErrInvalidSession, err))
 	}
 	if !call.IsDone() {
-		call.EntryKind, call.Data = wire.EntrySession, operation.Encode()
+		call.EntryKind = wire.EntrySession
+		call.JoinData(operation.AppendHeader(make([]byte, 0, 32)), operation.Data)
 	}
 	return call
 }

@@ -18,6 +18,8 @@ Thousands of callers each paid that once, which lengthened the backlog, so that 
 | Requests in one array for each refill | Not built. One long call would keep its neighbours in memory, with their data |
 | The caller that finds a pool empty allocates 128 objects, with their buffers | **Chosen.** One caller in 128 pays, and an idle host keeps nothing |
 
+`ProposeOnce` also allocated for the encoding of its command, which was then copied. It now encodes into the request's buffer.
+
 ## Figures
 
 `bench/peers -workload heap -volume nvme -warm-up 2s -duration 5s`, two cores a host, p99 in ms of each run.

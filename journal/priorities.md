@@ -61,6 +61,17 @@ in the rows marked †, where other programs raised it to 26 to 68 ms.
 | That, without the wait. It also refused 9% of the calm load | 51,000 | 0 | 241 |
 | A wait of ET/16, only above 4,096 blocked callers (kept) | 135,000 | 0 | 376 |
 
+## Result with five hosts
+
+Six cores of a busy machine, of which other programs took up to 22%.
+
+| Case | Runs | Figures |
+|---|---|---|
+| `remote` flood | 1 | Other groups' p99 25 ms; no failed call; 188 MiB; the flood commits 13,700/s |
+| Embedded flood | 4 | No other group refused. p99 of jobs 37, 32, 28 and 60 ms, against 9 to 11 when calm. The goal of three times that was met in two runs. The flooding host's core is 93% busy |
+| The same with a queue of the least latency or ET/256 | 3 | 23, 57 and 26 ms: within the noise, and it commits less, so it was not kept |
+| Blocking callers, 450,000/s after 140,000/s | 1 | 94,000/s commit, and no job fails. That is two thirds of the peak, not nine tenths: the same cores start 450,000 goroutines a second |
+
 ## Wrong guesses
 
 - **That fair queues were the main thing.** They saved the jobs, and little else. In all three cases a controller measured its base

@@ -2,6 +2,7 @@ package request
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -119,29 +120,45 @@ func (r *Request) Release() {
 // reset does not write mutex and slot, which RetainIfPublished uses without a reference.
 func (r *Request) reset() {
 	r.Data, r.Fence, r.Argument, r.StartedAt, r.Quota, r.Kind, r.EntryKind = nil, 0, 0, 0, nil, 0, 0
-	r.Priority, r.Charges, r.Caller, r.IsBlocking = 0, 0, 0, false
+	r.Priority, r.Charges, r.Caller, r.IsBlocking, r.isDataJoined = 0, 0, 0, false, false
 	r.possibleAppends, r.attemptedAfter, r.committedAfter = 0, 0, 0
 	r.result, r.doneChannel, r.listener = Result{}, nil, nil
 	r.done.Store(false)
 }
 
-// CopyData replaces Data with a copy that is valid for as long as r is.
+// CopyData replaces Data with a copy that is valid for as long as r is, unless JoinData has made one.
 func (r *Request) CopyData() {
-	size := len(r.Data)
-	switch {
-	case size == 0 || r.reuse == nil:
-		r.Data = bytes.Clone(r.Data)
-	case size <= cap(r.reuse.buffer) && cap(r.reuse.buffer) <= 2*size+overheadBytes: // admission counts only size
-		r.Data = append(r.reuse.buffer[:0], r.Data...)
-	default:
-		r.Data, r.reuse.buffer = bytes.Clone(r.Data), nil
-		if cap(r.Data) <= maxBufferBytes {
-			r.reuse.buffer = r.Data
+	if !r.isDataJoined {
+		r.Data = r.copyBytes(nil, r.Data)
+	}
+}
+
+// JoinData sets Data to a copy of header followed by data, which is valid for as long as r is.
+func (r *Request) JoinData(header, data []byte) {
+	r.Data, r.isDataJoined = r.copyBytes(header, data), true
+}
+
+func (r *Request) copyBytes(header, data []byte) []byte {
+	size := len(header) + len(data)
+	isPooled := size > 0 && r.reuse != nil
+	if isPooled && size <= cap(r.reuse.buffer) && cap(r.reuse.buffer) <= 2*size+overheadBytes { // admission counts only size
+		return append(append(r.reuse.buffer[:0], header...), data...)
+	}
+	var copied []byte
+	if len(header) == 0 {
+		copied = bytes.Clone(data) // unlike Concat, it does not clear the array first
+	} else {
+		copied = slices.Concat(header, data)
+	}
+	if isPooled {
+		if r.reuse.buffer = nil; cap(copied) <= maxBufferBytes {
+			r.reuse.buffer = copied
 		}
-		if bytes := int32(cap(r.Data)); cap(r.Data) <= maxRefillBufferBytes && refillBufferBytes.Load() != bytes {
-			refillBufferBytes.Store(bytes)
+		if capacity := int32(cap(copied)); cap(copied) <= maxRefillBufferBytes && refillBufferBytes.Load() != capacity {
+			refillBufferBytes.Store(capacity)
 		}
 	}
+	return copied
 }
 
 // ShareData returns Data, which then stays valid after r has been reused. Only the loop calls it.

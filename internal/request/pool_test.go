@@ -12,6 +12,7 @@ import (
 
 func TestRequestIsResetOnlyByItsLastRelease(t *testing.T) {
 	r := Acquire()
+	r.JoinData([]byte("header"), nil)
 	r.reuse.buffer, r.Priority, r.Charges, r.Caller, r.IsBlocking = nil, PriorityLow, 1, 2, true
 	r.Data, r.Fence, r.Argument, r.StartedAt, r.Kind, r.EntryKind = []byte("data"), 1, 2, 3, KindRead, wire.EntryNoop
 	r.Quota = &countingListener{}

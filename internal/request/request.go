@@ -77,7 +77,8 @@ type Request struct {
 	Charges uint8
 	Caller  CallerID
 	// IsBlocking says that a goroutine waits for this request alone.
-	IsBlocking bool
+	IsBlocking   bool
+	isDataJoined bool // see JoinData
 
 	// possibleAppends counts the attempts that were made and not explicitly rejected, at most one in each term.
 	possibleAppends int16

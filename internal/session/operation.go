@@ -35,8 +35,12 @@ const maxOperationHeaderBytes = 1 + 8 + 10
 
 // Encode returns the entry data of o.
 func (o Operation) Encode() []byte {
-	buffer := append(make([]byte, 0, maxOperationHeaderBytes+len(o.Data)), byte(o.Kind))
-	return append(wire.AppendUvarint(wire.AppendFixed64(buffer, o.Client), o.Argument), o.Data...)
+	return append(o.AppendHeader(make([]byte, 0, maxOperationHeaderBytes+len(o.Data))), o.Data...)
+}
+
+// AppendHeader appends the part of Encode's result that precedes Data.
+func (o Operation) AppendHeader(buffer []byte) []byte {
+	return wire.AppendUvarint(wire.AppendFixed64(append(buffer, byte(o.Kind)), o.Client), o.Argument)
 }
 
 // DecodeOperation reads the result of Encode. The operation's Data aliases data.
