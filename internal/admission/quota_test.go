@@ -26,3 +26,14 @@ func TestLimitRefusesOnlyUnfencedProposals(t *testing.T) {
 		t.Errorf("%d bytes are charged after all calls have ended, expected 0 and no refusal", bytes)
 	}
 }
+
+func TestLimitAdmitsTheRestOfABatch(t *testing.T) {
+	quota := GroupQuota{Host: &HostQuota{LimitBytes: 1 << 20}}
+	quota.Host.GroupCount.Store(1)
+	quota.SetLimit(1)
+	for index, call := range []struct{ isBatchTail, expected bool }{{false, true}, {true, true}, {false, false}} {
+		if actual := quota.Charge(&request.Request{Kind: request.KindPropose}, call.isBatchTail); actual != call.expected {
+			t.Errorf("call %d is admitted: %t, expected %t", index, actual, call.expected)
+		}
+	}
+}

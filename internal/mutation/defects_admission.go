@@ -3,7 +3,7 @@ package main
 var admissionDefects = []defect{
 	{"refused call stays charged", "admission/quota.go", "q.addBytes(call, -size)", ""},
 	{"ended call stays charged", "admission/quota.go", "q.addBytes(call, -request.GetSize(call.Data))", ""},
-	{"jobs compete with clients for the quota", "request/priority.go", "if r.Fence != 0 {", "if false {"},
+	{"jobs compete with clients for the quota", "admission/quota.go", "q.checkLimits(priority, caller, size)\n", "q.checkLimits(priority&0, caller, size)\n"},
 	{"quota limit splits a batch", "admission/quota.go", " && !isBatchTail", ""},
 	{"high calls have no reserved memory", "admission/quota.go", "priority.IsHigh() && fits(", "false && fits("},
 	{"limit refuses all callers alike", "admission/share.go", "ownBytes < totalBytes &&", "false &&"},

@@ -319,6 +319,7 @@ func TestFencedProposalBehindAFullWindowEndsWithItsTerm(t *testing.T) {
 		timeouts := s.holdFrames(func(m message) bool { return m.Kind == wire.KindTimeoutNow })
 		r.transferTo(2)
 		s.waitUntil(electionTimeout, "TimeoutNow", func() bool { return len(timeouts.frames) > 0 })
+		first := r.propose(r.leadingTerm) // the window has room to forward this one
 		for range 20 {
 			r.propose(0)
 		}
@@ -326,7 +327,7 @@ func TestFencedProposalBehindAFullWindowEndsWithItsTerm(t *testing.T) {
 		s.runFor(time.Millisecond)
 		s.deliverFrames(timeouts.stop().frames...)
 		s.waitUntil(electionTimeout, "the end of the term", func() bool { return r.leadingTerm == 0 })
-		s.require(fenced.request.IsDone(), "the call has outlasted its term")
+		s.require(first.request.IsDone() && fenced.request.IsDone(), "a call has outlasted its term")
 		lost.stop()
 	})
 }
