@@ -11,7 +11,9 @@ import (
 // The delays are for each group of the catalog, and are about five times the cost of what they separate.
 const (
 	refreshDelayPerGroup = 2 * time.Microsecond
-	planDelayPerGroup    = 15 * time.Microsecond
+	// inactiveRefreshDelayPerGroup applies while no group is managed, so that only the first managed one waits for it.
+	inactiveRefreshDelayPerGroup = 15 * time.Microsecond
+	planDelayPerGroup            = 15 * time.Microsecond
 	// reviewDelayFactor times the delay between plans passes before a plan that nothing has contradicted is made again.
 	reviewDelayFactor = 20
 )
@@ -52,6 +54,7 @@ func (a *Agent) refreshRecords() {
 	a.observeFormation()
 	j.isActive = j.records.needPlacement()
 	if !j.isActive {
+		j.refreshAt = a.now + time.Duration(len(j.records.groups))*inactiveRefreshDelayPerGroup
 		j.plan, j.schedule = placement.Plan{}, schedule{}
 		j.monitor = hostMonitor{}
 		j.tickAt = 0

@@ -24,6 +24,7 @@ type State struct {
 	// list each host as a member, and voterCounts those that list it as a voter. All follow from the records.
 	groupsByHost               map[wire.HostID]map[wire.GroupID]bool
 	replicaCounts, voterCounts map[wire.HostID]int
+	recentChanges              recentChanges
 	// hostsByGroup is the inverse of groupsByHost.
 	hostsByGroup map[wire.GroupID][]wire.HostID
 	// destroyedRecords holds the candidates of encodeDestroyedGroups, oldest first.
@@ -208,7 +209,7 @@ func (s *State) Restore(reader io.Reader) error {
 func (s *State) replaceContent(content stateContent) {
 	s.stateContent = content
 	s.encodedGroups, s.destroyedRecords = map[wire.GroupID]encodedRecord{}, fifo.Queue[*GroupRecord]{}
-	s.groupHashes = groupHashes{}
+	s.groupHashes, s.recentChanges = groupHashes{}, recentChanges{baseVersion: s.Version}
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
 	s.hostSet = newHostSet(s.hostIDs)
 	s.broadcastVersion, s.destinationCount = 0, 0

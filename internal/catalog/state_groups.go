@@ -23,6 +23,7 @@ func (s *State) putGroup(record GroupRecord) {
 	s.decodedGroups[record.ID] = &record
 	delete(s.encodedGroups, record.ID)
 	s.indexGroup(&record)
+	s.recentChanges.addChange(&record)
 	for _, host := range previous.Voters {
 		s.voterCounts[host]--
 	}

@@ -71,7 +71,7 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 		addGroups(maps.Keys(s.groupsByHost[allHosts]), q.Since)
 		addGroups(maps.Keys(s.encodedGroups), q.Since)
 	}
-	addGroups(maps.Keys(s.groupsByHost[host]), q.Since)
+	addGroups(s.recentChanges.listCandidates(s.groupsByHost[host], q.Since), q.Since)
 	addGroups(slices.Values(q.Groups), 0)
 	for _, other := range q.GroupsOf {
 		addGroups(maps.Keys(s.groupsByHost[other]), 0)
