@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -95,9 +97,25 @@ func (p *process) checkAppend(g *groupRecord, envelope *wire.Envelope, entries [
 	}
 }
 
+// recordLastCommit records what the leader of term has committed in the step that stopped it, which leaves no protocol
+// state to read. It does so only if those entries are all of that term, and are durable on a quorum.
+func (p *process) recordLastCommit(g *groupRecord, l *lineageRecord, term, commit uint64) {
+	previous := l.getCommit()
+	if commit <= previous || previous == 0 || l.leaders[term] != p.host.id || commit > previous+1 && l.committedTerms[previous-1] != term {
+		return
+	}
+	if g.survivesTailLoss(l.membership.Voters, term, commit) &&
+		(!l.membership.IsJoint() || g.survivesTailLoss(l.membership.Outgoing, term, commit)) {
+		l.committedTerms = append(l.committedTerms, slices.Repeat([]uint64{term}, int(commit-previous))...)
+	}
+}
+
 // checkCommitNotice checks that the sender's own entry at commit has committed, and not a later leader's.
 func (p *process) checkCommitNotice(g *groupRecord, envelope *wire.Envelope, commit uint64) {
 	l := g.getLineage(envelope.Lineage)
+	if p.replicas[g.id] == nil || p.replicas[g.id].leadingTerm != envelope.Term {
+		p.recordLastCommit(g, l, envelope.Term, commit)
+	}
 	if commit > l.getCommit() || commit > 0 && l.committedTerms[commit-1] > envelope.Term {
 		p.host.world.fail("P2", "group %d: host %d announces commit index %d in term %d, which has not committed it",
 			g.id, p.host.id, commit, envelope.Term)
