@@ -74,17 +74,18 @@ type ServerOptions struct {
 // Server serves the groups of one host. A connection that is idle, or waits for results, holds no buffer. On Linux it
 // holds no goroutine either, if it is a *net.TCPConn or a *net.UnixConn, with or without TLS.
 type Server struct {
-	host            *termraft.Host
-	clusterID       string
-	incarnation     atomic.Uint64 // see getIncarnation
-	electionTimeout time.Duration
-	startedAt       time.Time
-	options         ServerOptions
-	controlSlots    *semaphore.Weighted
-	groupLocations  lookupCache[termraft.GroupID]
-	httpAddresses   lookupCache[termraft.HostID]
-	sharedBarriers  sharedBarriers
-	hostAddresses   lookupCache[termraft.HostID]
+	host                 *termraft.Host
+	clusterID            string
+	incarnation          atomic.Uint64 // see getIncarnation
+	electionTimeout      time.Duration
+	queuedHandshakeCount atomic.Int64
+	startedAt            time.Time
+	options              ServerOptions
+	controlSlots         *semaphore.Weighted
+	groupLocations       lookupCache[termraft.GroupID]
+	httpAddresses        lookupCache[termraft.HostID]
+	sharedBarriers       sharedBarriers
+	hostAddresses        lookupCache[termraft.HostID]
 
 	// draining is done once Shutdown is called, and closed once its grace period has ended.
 	draining, closed         context.Context
@@ -161,7 +162,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		return nil
 	}
 	defer set.releaseSocket()
-	handshakes := &listen.HandshakeQueue{NoticeInterval: queueNoticeInterval.ToDuration(s.electionTimeout), Admit: set.startConnection}
+	handshakes := &listen.HandshakeQueue{NoticeInterval: queueNoticeInterval.ToDuration(s.electionTimeout), Admit: set.startConnection, Length: &s.queuedHandshakeCount}
 	defer handshakes.Close()
 	for {
 		conn, err := listener.Accept()
@@ -178,6 +179,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 	}
 }
+
+// GetQueuedHandshakeCount returns the number of TLS connections that wait for their handshake, for export as a gauge.
+func (s *Server) GetQueuedHandshakeCount() int { return int(s.queuedHandshakeCount.Load()) }
 
 // Shutdown stops accepting connections and notifies the clients, which send new requests to other hosts and disconnect
 // once they have their replies. If ctx ends first, Shutdown closes the remaining connections and returns ctx's error.

@@ -1,103 +1,53 @@
-// Package lease is the smallest form of the lease recipe: a replicated clock, and a leader job that advances it.
-// Package scheduler has a form whose cost does not grow with the number of leases.
+// Package lease is a state machine of leases on package timer.
 package lease
 
 import (
 	"bytes"
-	"context"
-	"encoding/json"
 	"io"
-	"maps"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/timer"
 )
 
 const ticksPerLease = 8
 
-type state struct {
-	Clock uint64
-	// RenewedAt maps each holder to the value of Clock at its latest renewal.
-	RenewedAt map[string]uint64
-}
-
-// Table is a state machine of leases. Its commands are "renew HOLDER" and "tick CLOCK". A holder is UTF-8 text.
-type Table struct {
-	mutex sync.Mutex
-	state state
-	// tickAppliedAt is local to this replica: it decides when a tick is proposed, never what Apply does.
-	tickAppliedAt time.Time
-}
+// Table has the command "renew HOLDER", and those of its job.
+type Table struct{ timers *timer.Table }
 
 // NewTable returns an empty table.
-func NewTable() *Table {
-	return &Table{state: state{RenewedAt: map[string]uint64{}}, tickAppliedAt: time.Now()}
-}
+func NewTable() *Table { return &Table{timers: timer.NewTable()} }
 
-// Apply runs one command.
+// Apply runs one command. A tick returns the holders whose leases have expired.
 func (t *Table) Apply(entry termraft.Entry) any {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	switch verb, argument, _ := strings.Cut(string(entry.Data), " "); {
-	case verb == "renew":
-		t.state.RenewedAt[argument] = t.state.Clock
-	case verb == "tick" && argument == strconv.FormatUint(t.state.Clock+1, 10): // a duplicate has no effect
-		t.state.Clock++
-		t.tickAppliedAt = time.Now()
-		maps.DeleteFunc(t.state.RenewedAt, func(_ string, renewedAt uint64) bool {
-			return t.state.Clock-renewedAt > ticksPerLease
-		})
+	switch verb, argument, _ := bytes.Cut(entry.Data, []byte(" ")); string(verb) {
+	case "renew":
+		t.timers.SetTimer(string(argument), ticksPerLease)
+	case "tick":
+		return t.timers.ApplyTick(argument)
 	}
 	return nil
 }
 
 // NewExpiryJob returns the job that expires a lease after at least leaseDuration without a renewal.
 func (t *Table) NewExpiryJob(leaseDuration time.Duration) termraft.Job {
-	return termraft.Job{Name: "lease-expiry", Run: func(ctx context.Context, term *termraft.Term) error {
-		for {
-			command, delay := t.planTick(leaseDuration / ticksPerLease)
-			if delay <= 0 {
-				if _, err := term.Propose(ctx, command); err == nil {
-					continue
-				}
-				delay = 20 * time.Millisecond // overload or a timeout: plan again from the state
-			}
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return nil
-			}
-		}
-	}}
-}
-
-func (t *Table) planTick(interval time.Duration) (command []byte, delay time.Duration) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return strconv.AppendUint([]byte("tick "), t.state.Clock+1, 10), interval - time.Since(t.tickAppliedAt)
+	return t.timers.NewJob(leaseDuration/ticksPerLease, "tick ")
 }
 
 // HasLease reports whether holder has a lease in this replica's state.
-func (t *Table) HasLease(holder string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	_, found := t.state.RenewedAt[holder]
-	return found
-}
+func (t *Table) HasLease(holder string) bool { return t.timers.HasTimer(holder) }
 
 // Snapshot returns the encoded state.
 func (t *Table) Snapshot() (io.WriterTo, error) {
-	encoded, err := json.Marshal(t.state)
+	encoded, err := t.timers.MarshalBinary()
 	return bytes.NewReader(encoded), err
 }
 
 // Restore replaces the state.
 func (t *Table) Restore(reader io.Reader) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.state, t.tickAppliedAt = state{}, time.Now()
-	return json.NewDecoder(reader).Decode(&t.state)
+	encoded, err := io.ReadAll(reader)
+	if err != nil {
+		return err
+	}
+	return t.timers.UnmarshalBinary(encoded)
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
@@ -59,6 +60,8 @@ type HandshakeQueue struct {
 	NoticeInterval time.Duration
 	// Admit gets each connection in its turn, and must not block.
 	Admit func(net.Conn)
+	// Length counts the waiting connections. Queues may share it.
+	Length *atomic.Int64
 
 	pacer    handshakePacer
 	running  sync.WaitGroup
@@ -81,6 +84,7 @@ func (q *HandshakeQueue) AddConnection(conn net.Conn) {
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.Length.Add(1)
 	if q.waiting.Push(queuedConn{conn: conn, noticeAt: time.Now()}); q.waiting.GetLength() > maxHandshakeBurst {
 		q.sendNotice(&q.waiting.GetItems()[q.waiting.GetLength()-1], time.Now())
 	}
@@ -88,13 +92,6 @@ func (q *HandshakeQueue) AddConnection(conn net.Conn) {
 		q.isActive = true
 		q.running.Go(q.admitConnections)
 	}
-}
-
-// GetLength returns the number of connections that wait.
-func (q *HandshakeQueue) GetLength() int {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.waiting.GetLength()
 }
 
 // sendNotice writes only to a socket, whose empty buffer takes that at once.
@@ -116,6 +113,7 @@ func (q *HandshakeQueue) admitConnections() {
 		}
 		conn := q.waiting.GetItems()[0].conn
 		q.waiting.Drop(1)
+		q.Length.Add(-1)
 		if now, waiting := time.Now(), q.waiting.GetItems(); now.After(scanAt) {
 			scanAt = now.Add(q.NoticeInterval / 16)
 			for i := range waiting {
@@ -139,6 +137,7 @@ func (q *HandshakeQueue) Close() {
 	for _, queued := range q.waiting.GetItems() {
 		CloseSocket(queued.conn)
 	}
+	q.Length.Add(-int64(q.waiting.GetLength()))
 	q.waiting.Truncate(0)
 	q.mutex.Unlock()
 	q.running.Wait()

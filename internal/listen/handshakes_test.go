@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func TestQueuedClientsGetNoticesAndAreAdmittedInOrder(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { _ = listener.Close() }()
 	admitted := make(chan net.Conn)
-	queue := &HandshakeQueue{NoticeInterval: time.Hour, Admit: func(conn net.Conn) { admitted <- conn }}
+	queue := &HandshakeQueue{NoticeInterval: time.Hour, Length: new(atomic.Int64), Admit: func(conn net.Conn) { admitted <- conn }}
 	defer queue.Close()
 	var clients, servers []net.Conn
 	for range clientCount {
@@ -37,5 +38,8 @@ func TestQueuedClientsGetNoticesAndAreAdmittedInOrder(t *testing.T) {
 		if <-admitted != expected {
 			t.Errorf("connection %d was not admitted in its turn", index)
 		}
+	}
+	if length := queue.Length.Load(); length != 0 {
+		t.Errorf("Length is %d, expected 0", length)
 	}
 }
