@@ -40,7 +40,16 @@ func (l *commandList) Apply(entry termraft.Entry) any {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.commands = append(l.commands, string(entry.Data))
+	entry.EmitEvent("", entry.Data)
 	return len(l.commands)
+}
+
+// ListState lists each command under the empty key.
+func (l *commandList) ListState(_ termraft.KeySet, add func(string, []byte)) error {
+	for _, command := range l.getCommands() {
+		add("", []byte(command))
+	}
+	return nil
 }
 
 func (l *commandList) getCommands() []string {

@@ -187,3 +187,32 @@ func TestCursorSurvivesItsTextForm(t *testing.T) {
 		expectTrue(t, cursor.UnmarshalText([]byte(text)) != nil, "UnmarshalText accepts %q", text)
 	}
 }
+
+func TestWatchIsResetByTheRestoreOfItsGroup(t *testing.T) {
+	runGroupRestoreTest(t, 3, func(c *restoreFixture) {
+		var cursor termraft.Cursor
+		expectEvents := func(host hostID, expected string) {
+			c.Helper()
+			var actual string
+			group, _ := c.hosts[host].Group(1)
+			for event, err := range group.WatchEvents(newTimeout(c.T, 5*time.Second), allKeys, cursor) {
+				if err == nil {
+					actual, cursor = actual+fmt.Sprintf("%v(%.5s) ", event.Kind, event.Data), event.Cursor
+				}
+			}
+			if actual != expected {
+				c.Fatalf("the events are %q, expected %q", actual, expected)
+			}
+		}
+		expectEvents(1, "reset() state(first) state(xxxxx) state(after) synced() ")
+		c.checkError(c.hosts[1].DestroyGroup(c.Context(), 1))
+		c.checkError(c.restoreGroup(1, c.voters...))
+		c.expectRestored(c.voters...)
+		for range 5 { // the restored log passes the cursor's index
+			c.commitCommand(1, 1, "new")
+		}
+		expectEvents(2, "reset() state(first) state(xxxxx) "+strings.Repeat("state(new) ", 5)+"synced() ")
+		c.commitCommand(1, 1, "last")
+		expectEvents(3, "change(last) ")
+	})
+}
