@@ -11,3 +11,71 @@ One 32-core machine holds a twentieth of the cell, with two cores a host, emulat
 
 The smallest cluster for that is the nine hosts, and six 8-core machines for the load. A process may have 20,000 descriptors on these
 machines, so nine hosts cannot hold 200,000 connections.
+
+## Method
+
+Nine 8-core AMD EPYC VMs with disks capped at 250 MiB/s and 7,500 IOPS, and six more for the load, all about 2 ms apart. Their traffic
+crosses tunnels that take half a core or more. **The machines were noisy: at any time two to four hosts lost 20 to 60% of their CPU time
+to steal.** Three were replaced, which only moved the steal. Every fleet figure is one run. Times are in ms.
+
+The scenarios are those of `scenarios/cell/`, cut to 40,000 workers with a TLS connection and a watch each, 20 controllers, 3,000 groups,
+and 1 GB or 3.2 GB of objects in Pebble. A share refers to the cell's rates.
+
+## The commit path
+
+Five of the hosts, `bench/peers machine`, 60,000 blocking proposals a second on any replica, three alternating runs at dd67491.
+
+| | p50 | p99 | Cores |
+|---|---|---|---|
+| termraft | 11.1, 5.3, 4.9 | **136,** 12.7, 9.2 | 7.4 |
+| 91aca88 | 12.5, 10.0, 12.1 | 74, 17, 43 | 5.3 |
+| etcd/raft | 10.4, 10.8, 7.7 | 44, 25, 23 | 8.2 |
+
+The medians' ratio is 0.51, against a target of 0.5, and the first round was three times worse than etcd/raft's. Its cause is unknown.
+
+The cell's requests without state, watches or separate connections, at 100,000 writes a second, one run each:
+
+| p50, p99 | Calm | Churn | Peak |
+|---|---|---|---|
+| dd67491 | 36, 154 | 43, 692 | 81, 2,089 |
+| 91aca88 | 52, 5,243 | 61, 8,978 | 96; 7% never committed |
+
+Earlier machines gave 91aca88 a calm p50 of 14 to 18, so these figures compare only with each other.
+
+## The cell
+
+| Build | Load | Writes: p50, p99 | Reads: p99 | Longest gap | Note |
+|---|---|---|---|---|---|
+| dd67491 | 20% | 77; 2% never committed | 11,731 | 9,137 | Collapsed at 25%: 660,000 connections, and 19% of the hosts' CPU time in handshakes |
+| With queued handshakes | 10% | 21, 64 | 56 | 150 | Only one of the six load machines left a summary |
+| | 20% | 27, 83 | 73 | 329 | |
+| | 35% | 36, 1,262 | 803 | 1,586 | |
+| | 50% | 86, 1,442 | 1,491 | 1,478 | Every write committed. The hosts were 14 to 27% idle |
+| 7bf6f27 | 15%, calm | 24, 127 | 94 | 710 | |
+| | Churn | 23, 73 | 69 | 211 | |
+| | A zone's disks slow | 30, 163 | 84 | 1,674 | |
+| | A zone lost | 28, 336 | 202 | 1,688 | No live lease expired |
+| | An empty host | 25, 99 | 92 | 1,094 | Ready after at most 63 s, with 1.8 GB: an eighth of its disk's bandwidth |
+| | A rolling upgrade under churn, no watches | 32, 181 | 185 | 1,055 | Passed every check |
+| | A tenant offers 400,000/s | Renewals: 201, 2,114 | 4,063 | 3,071 | 204,000/s committed. Renewals were refused 2,621 times, and calls took up to 2.014 s |
+
+From a finish's intended time until its worker's watch had the event, p50 was 51 and p99 475, over the faults above but the last two.
+
+**Every target of the cell is missed.** No checker found a lost write, a wrong read or an event out of order. The two collapsed runs ended with
+replicas that had not applied their logs yet, which the checker reports under P2.
+
+## What limits it
+
+1. **CPU time.** In the ramp to 50%, `Apply` took 26% of the hosts' time (Pebble's reads 10%, its batches 7%), the `remote` server 27%
+   (watch frames 6%), and the loop 12%. At 15% of the load the hosts already use 22 cores, so much of the cost is for each connection
+   and each round, and not for each call.
+2. **Reads of cold objects.** Seven hosts read 150 to 1,000 times a second from their disks, although their state fits in memory. `Apply` waits for each.
+3. **The first seconds of load** had gaps of 2.6 and 2.8 s in both runs with watches at 7bf6f27, and 0.3 s in the one without. All workers renew just before.
+4. **Slow hosts.** At first, penalties left five of nine hosts without a group; see [fitness-to-lead.md](fitness-to-lead.md).
+5. **Priorities do not survive a flood here.** A forwarded call has none at its leader, and `Apply` has no queue for them. Neither cause is confirmed.
+
+## Wrong guesses
+
+- The first collapse looked like a stalled disk. The disks were at under half their limits, and the same load passed with queued handshakes, shorter penalties and three other machines.
+- The harness refused to write a summary of over 50 KB, which lost five machines' figures of one run. It now writes it whole.
+- The heap grew by 110 MB under the cell's requests. That was mostly the bounded history of events, and not the pools of calls.
