@@ -93,7 +93,8 @@ All pass, with SPIN 6.5.2. Each term's first entry and each membership counts as
 
 ## What the rules mean for the present log
 
-From reading `internal/wal/{write,seal,frame_copy}.go` against the rules above. Nothing here is modelled or built.
+From reading `internal/wal/{write,seal,frame_copy}.go` against the rules above. Nothing here is modelled. The log has since been built with
+copies as its seals, and [only unsealed frames overlap](overlapping-writes.md).
 
 - `writeSeal` selects its block by the parity of the frame's number. Synced seals will skip frames, so two in a row could use
   one block. They need a counter of their own.

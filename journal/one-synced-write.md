@@ -36,6 +36,22 @@ virtual time, with 0.1 ms between them, so CPU time is free. Each cell is one ru
 | Device bytes there | 1.78; frames above 1 MiB have no copy | 1.21 | 1.18 |
 | 780,000/s | | | 2.8 / 3.9 |
 
+`bench/peers -data /dev/shm -volume cloud -systems termraft-blocking-any` on a quiet 32-core AMD EPYC VM agrees. Three runs of 2 or 3 s after 3 s, p99 in ms:
+
+| Cores of a host, load | Every frame copied | One write | Overlapping | etcd/raft |
+|---|---|---|---|---|
+| 2, 60,000/s | 6.5, 6.2, 6.5 | 6.5, 6.2, 6.4 | 5.4, 5.5, 6.1 | 11.6, 11.2, 11.7 |
+| Its p50 | 4.7 | 4.6 | 3.8 | 5.9 |
+| Its cores, all hosts | 4.6 | 4.5 | 5.0 | 4.9 |
+| Its device bytes, of which about 1.3 zero-fill the growing log | 3.97 | 2.78 | 3.08 | 1.33 |
+| 2, 60,000/s, two disks take 30 ms | 29, 30, 30 | | 10, 12, 13 | |
+| 6, 60,000/s | 5.7, 5.5, 5.7 | | 4.6, 4.5, 4.5 | |
+| 2, 550,000/s | 1,319, 58, 191 | | 73, 56, 118 | |
+| 4, 550,000/s | 34, 37, 37 | | 12, 16, 16 | |
+| Its device bytes | 1.77 | | 1.24 | |
+
+We did not find why the row with two slow disks differs here, and not in virtual time.
+
 At a low load, one write alone gains no latency: waiting for the fourth of five costs what the slower of two copies did. It gains bytes and capacity, and it
 allows overlapping writes. With a bare majority both designs are the same. So we kept the fast quorum, and `Config.SealEveryWrite` selects the other.
 

@@ -16,6 +16,12 @@ volume that was most of a commit, while the host used a fifth of the volume's op
 | Descriptors | One for each write | Linux reports a failed writeback once to each descriptor, so a neighbour could consume the error of a write that then succeeds |
 | Fast disks | No overlap | The writer then makes the system call itself, without two handovers between goroutines |
 
+## Gain
+
+On the cloud volume at 60,000/s, by itself: p50 4.6 to 3.8 ms and p99 6.4 to 5.5 ms on hosts of two cores, for 0.1 more cores on each. It doubles the number of frames,
+whose padding takes the device bytes for a payload byte from 1.45 to 1.67. At 550,000/s the padding does not matter. [one-synced-write.md](one-synced-write.md) has the tables.
+Only a depth of three was measured, and no real cloud volume.
+
 ## Wrong guesses
 
 - That a sealed write in each heartbeat interval would not show. It overlaps nothing, and the hosts tick together, so 3 to 4% of the calls saw one write
