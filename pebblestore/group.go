@@ -20,6 +20,8 @@ type groupState struct {
 	// writtenPosition is the flusher's position of the last batch, and requiredPosition that of the last one that SyncState
 	// must make durable.
 	writtenPosition, requiredPosition uint64
+	// isFreshlyIngested says that no batch has followed the last ingestion of a state.
+	isFreshlyIngested bool
 
 	cacheEpoch atomic.Uint64
 	// changeCount is odd from before a change of the database until the cache has it too. Reads bypass the cache meanwhile.
@@ -83,7 +85,7 @@ func (g *groupState) commitChanges(changes *pebble.Batch, appliedIndex uint64, h
 func (g *groupState) commitUnsynced(changes *pebble.Batch) error {
 	byteCount := changes.Len()
 	err := errors.Join(changes.Commit(pebble.NoSync), changes.Close())
-	g.writtenPosition = g.database.flusher.recordWrite(byteCount)
+	g.writtenPosition, g.isFreshlyIngested = g.database.flusher.recordWrite(byteCount), false
 	return err
 }
 

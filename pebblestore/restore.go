@@ -117,9 +117,28 @@ func (s *Store) ingestTables(tables tableSet, appliedIndex uint64, stagedID []by
 	}); err != nil {
 		return err
 	}
-	s.chain = newChain
+	s.chain, s.isFreshlyIngested = newChain, true
 	s.setPartial(appliedIndex == partialIndex)
 	return nil
+}
+
+// ingestLabel stores the label that precedes or follows a restore durably, without a flush. During the rebuild of a host, those small
+// flushes would keep the compaction of level 0 busy, and double the writes.
+func (g *groupState) ingestLabel(label string) (err error) {
+	d := g.database
+	writer := &tableSetWriter{database: d}
+	if writer.directory, err = d.staging.createTemporaryDirectory(); err != nil {
+		return err
+	}
+	defer func() { _ = writer.removeFiles() }() // the next Open removes the rest
+	if err := errors.Join(writer.addRecord(g.keys.label, []byte(label)), writer.finishTable()); err != nil {
+		return err
+	}
+	failure := d.runWrite(func() error {
+		err = d.pebble.Ingest(context.Background(), writer.listPaths())
+		return nil
+	})
+	return errors.Join(failure, err)
 }
 
 // runExcision calls excise with all keys of the group. An error of excise leaves the database unchanged.

@@ -177,13 +177,22 @@ func (s *Store) CommitStaged(id uint64) error {
 	return s.DiscardStaged(id)
 }
 
-func (s *Store) switchToSnapshot(snapshot stagedSnapshot, encodedID []byte) error {
+// isSmall returns false after an error, which a later read reports.
+func (s stagedSnapshot) isSmall() bool {
+	info, err := s.directory.fs.Stat(s.listPaths()[0])
+	return err == nil && s.tableCount == 1 && info.Size() <= maxSmallStateBytes
+}
+
+func (g *groupState) hasLargeStagedSnapshot() bool {
+	return slices.ContainsFunc(g.database.staging.listIDs(g.id), func(id uint64) bool {
+		snapshot, isFound := g.database.staging.findSnapshot(stagedKey{g.id, id})
+		return isFound && !snapshot.isSmall()
+	})
+}
+
+func (s *Store) switchToSnapshot(snapshot stagedSnapshot, encodedID []byte) (err error) {
 	paths := snapshot.listPaths()
-	info, err := snapshot.directory.fs.Stat(paths[0])
-	if err != nil {
-		return err
-	}
-	if len(paths) == 1 && info.Size() <= maxSmallStateBytes && s.isSmall() {
+	if snapshot.isSmall() && s.isSmall() {
 		if err := errors.Join(s.startClearingBatch(), s.database.readTable(paths[0], s.addToBatch)); err != nil {
 			return err
 		}

@@ -182,6 +182,22 @@ func TestIngestedTableIsRepairedAfterItsDeletion(t *testing.T) {
 	})
 }
 
+func TestLabelsAroundAnIngestionAreDurableWithoutAFlush(t *testing.T) {
+	memory := pebblevfs.NewCrashableMem()
+	database := openDatabase(t, memory)
+	store := database.NewStore(1)
+	require.NoError(t, store.StageSnapshot(1, 0, bytes.NewReader(encodeSnapshotOfValues(t, stagedKeyCount, 8<<10))),
+		store.StoreLabel("earlier"), store.CommitStaged(1), store.StoreLabel("label"))
+	if _, err := store.SyncState(); err != nil || database.GetMetrics().Flush.Count > 0 {
+		t.Errorf("SyncState returned %v after %d flushes, expected none", err, database.GetMetrics().Flush.Count)
+	}
+	runSession(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}), func(database *pebblestore.Database) {
+		if actual, expected := describeStore(t, database), "40 label  []"; actual != expected {
+			t.Errorf("the state after a power loss is %q, expected %q", actual, expected)
+		}
+	})
+}
+
 // countingStore keeps the number of its keys in memory, as a program of the previous release may.
 type countingStore struct {
 	*pebblestore.Store

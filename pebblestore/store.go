@@ -184,6 +184,9 @@ func (s *Store) StoreLabel(label string) error {
 	if stored, err := s.LoadLabel(); err != nil || stored == label { // an unchanged label needs no flush
 		return err
 	}
+	if (s.isFreshlyIngested || s.hasLargeStagedSnapshot()) && s.ingestLabel(label) == nil { // a batch may still use the reserve
+		return nil
+	}
 	err := s.database.runWrite(func() error {
 		changes := s.database.pebble.NewBatch()
 		return errors.Join(changes.Set(s.keys.label, []byte(label), nil), s.commitUnsynced(changes))
