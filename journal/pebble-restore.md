@@ -1,0 +1,29 @@
+# Restores and deletions in `pebblestore`
+
+## Problem
+
+`Restore` wrote batches of 8 KiB through Pebble's log, its memtables and every level. Rebuilding 300 groups of 10 MiB took 112 s and wrote 23 GiB.
+
+## Restore
+
+A snapshot becomes tables in `staged/`, and `IngestAndExcise` switches to them. One more table has the new chain, the label and the staged id.
+
+| Question | Answer |
+|---|---|
+| A state of up to 256 KiB | One batch. Two files and four syncs for each of 30,000 groups would cost more |
+| Views | Iterators, because an excision removes keys from a `pebble.Snapshot` |
+| Unflushed keys of the group | Flushed first. Pebble would do that too, but hold up the commits of all groups |
+| The old and the new state do not fit together | `Restore` deletes the old one and fails, so that its repetition fits |
+| A program embeds `Store` and overrides `Restore` | It would have inherited `CommitStaged`, and missed each streamed snapshot. So the host calls its `Restore` with a reference. Detecting the override by reflection was rejected on paper |
+| The label | Also ingested. As a batch it took a flush, and each flush a compaction of level 0: 300 groups of 1 MiB wrote 850 MiB in 8.7 s, and now 345 MiB in 3.8 s (one run each, of which the first had a longer load before it). The first guess was that the label follows the restore; it precedes it |
+| Pebble's writes of 4 KiB | They took 8.5 of the receiver's 77 s of CPU time. Tables are now written in the pieces of the I/O budget |
+
+Ingested tables hold large values inline, until a compaction moves them to blob files.
+
+## Deletion
+
+Deleting by `Excise` was built first, and freed nothing in a test: one remaining key of a table keeps the whole file. `Compact` does not rewrite a
+table of the last level unless one above overlaps it, and an idle host has none. So a deletion still writes a range tombstone and compacts it. Pebble drops the tables
+that it covers without any write. `Excise` is used when the flush of the tombstone does not fit.
+
+After a restore, such shared tables keep the old state's bytes until further writes compact them: at most two tables in each level.
