@@ -24,7 +24,7 @@ var sealDefects = []defect{
 	// Progress.
 	{"overdue fast quorum waits for a tick", "loop/timer.go", ", l.environment.GetFastQuorumDeadline()", ""},
 	{"seal request is not repeated", "raft/leader.go", "r.repeatSealRequests()", ""},
-	{"seal request has no duration", "raft/seal.go", "e.Now < s.requiredUntil || ", ""},
+	{"seal request has no duration", "raft/seal.go", "e.Now < s.requiredUntil || ", "false && e.Now < s.requiredUntil || "},
 
 	// Overlapping writes.
 	{"write completes the later ones", "raft/storage.go", "max(r.log.durable, r.log.writeEnds[slot])", "r.log.submitted"},
