@@ -41,3 +41,15 @@ leader's round delays a handover, without which a storm of step-downs could star
 
 A read of a busy group waits for the entries that were in flight at the leader. The leader then sends that host its commit reports at
 once, instead of waiting up to ET/200 for another message.
+
+## Results
+
+One run each, on four cores of a busy machine.
+
+| | Before | After |
+|---|--:|--:|
+| A lone read on a follower, with its leader 30 ms away and the nearest majority too, ms | 61 | 31.0 |
+| Nine hosts, 3,000 groups, 8,000 writes and 24,000 reads a second: p50 of a read / of a write, ms | 25.1 / 17.8 | 9.7 / 10.6 |
+| The same, p99 | 88 / 69 | 56 / 54 |
+
+The last two rows also include the sleep of idle groups and changes of the commit path.

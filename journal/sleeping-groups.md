@@ -50,3 +50,9 @@ These are not modelled, and follow from reading the code:
 Housekeeping has a dozen duties that depend only on time, such as the end of a retention or a periodic hash check. A timer for each would need
 every future duty to remember it. Instead a sweep visits 2,500 sleeping replicas in 0.8 ET. On a host with up to that many groups nothing
 changes, and at 100,000 such a duty is up to 32 ET late. What must be prompt wakes the replica: a job's fault, or a hash check in progress.
+
+## Results
+
+One run each, with three hosts on four cores. An idle host with 30,000 groups uses 0.038 cores and sends 6 KiB/s, and one with 100,000 uses 0.023
+cores. Five hosts with 30,000 groups had used 0.32 cores and 5.8 MiB/s each. With 300 groups on five hosts, the longest wait after a SIGKILL was
+39, 31 and 46 ms, against 12, 29 and 48 in alternating runs of the build before these changes and those of the commit path.

@@ -16,7 +16,8 @@ Three hosts and the load shared four cores of a busy machine, with data on tmpfs
 | Three windows; leaderless replicas sleep; rarer reviews by the agent and `WaitReady` | 15.7 s and 139,000 elections | 0.34 s | 38% of the calls failed |
 | A member query wakes no replica; empty replicas use the window for rejoins, which has 500 slots instead of 1,000; a slow host keeps its idle groups | 10.5 s and 61,500 elections | | 0.35 s, no failure; ready after 28 s |
 
-The changes within a row were not measured separately.
+The changes within a row were not measured separately. 100,000 groups then formed in 41 s, with the catalog's agent at 46% of the CPU, while other
+tests ran on the same cores. An index of the catalog's recent changes, and rarer copies of its records while no group is managed, made that 15 s.
 
 ## What went wrong
 
@@ -35,4 +36,5 @@ The status of a rejoining replica without a leader used to advise `adopt` or a r
 ## Not done
 
 A leader that has lost its supporting majority wakes at once, because it must resign in time. So a host that is cut off still does work for all
-its groups in one tick. The catalog still scans a host's groups for each of its requests, and the agent's review is only rarer, not incremental.
+its groups in one tick. The agent's review and `WaitReady` are only rarer, not incremental. The planner still makes a whole plan for each batch of
+new groups, so the creation of 30,000 managed groups takes 33 s, as before.

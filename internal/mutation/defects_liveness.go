@@ -23,7 +23,7 @@ var livenessDefects = []defect{
 	{"withdrawal is sent once", "raft/exchange.go", "\tif !isReply {", "if x.withdrawals = nil; !isReply {"},
 	{"outdated announcement is accepted", "raft/exchange.go", " && e.FrameSequence >= x.receivedStep", ""},
 	{"gap in the withdrawals is ignored", "raft/exchange.go", "m.Since > x.receivedStep && x.hasAnnouncements", "false"},
-	{"silent host keeps its announcements", "loop/exchange.go", "e.GetExchangeDeadline(link) <= e.Now", "false"},
+	{"silent host keeps its announcements", "raft/exchange.go", "max(time.Duration(x.receivedAt.Load())+e.ElectionTimeout, e.ResumeAt)", "Never"},
 	{"return of a host wakes no leader", "loop/exchange.go", "return r.HasFollowerOn(link)", "return false"},
 	{"elections have no window", "loop/election_timer.go", "return !l.hasManyGroups() || r.hasCalls", "return true || r.hasCalls"},
 	{"call waits for the election window", "loop/election_timer.go", " || r.hasCalls && r.calls.CountRequests() > 0", ""},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
@@ -94,5 +95,22 @@ func TestLeadersContactARestartedHostThroughAWindow(t *testing.T) {
 		s.waitForSleep(s.addressBook...)
 		count = s.countReplicasIf(3, (*raft.Replica).HasTrustedLeader)
 		s.require(count == len(s.groups), "%d groups have a leader on host 3, expected all", count)
+	})
+}
+
+// With this many groups, the sweep would take over 30 election timeouts to find the leader.
+func TestReturnOfAHostWakesTheLeadersThatSleepWithoutIt(t *testing.T) {
+	runWindowScript(t, func(s *script) {
+		s.cutRoutes(3, 1, 2)
+		for _, g := range s.groups {
+			s.selectGroup(g.id).commitEntries(1, 1)
+		}
+		s.runFor(2 * electionTimeout)
+		s.waitForSleep(1, 2)
+		defer s.holdFrames(func(m message) bool { return m.sender == 3 && m.Kind == wire.KindVoteRequest }).stop()
+		s.healNetwork()
+		s.waitUntil(5*electionTimeout, "the catch-up of every group", func() bool {
+			return !slices.ContainsFunc(s.groups, func(g *groupRecord) bool { return s.getHost(3).getRaft(g).GetCommit() < g.getCommit() })
+		})
 	})
 }
