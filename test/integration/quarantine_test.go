@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -37,6 +38,7 @@ func (c *directoryCluster) runOnFullVolume(host hostID) {
 	const unlimitedBytes = 1 << 40
 	disk := c.disks[host].(*vfs.Memory)
 	time.Sleep(200 * electionTimeout)
+	synctest.Wait() // a measurement is due now too, and would create a reserve within the temporary capacity
 	disk.SetCapacity(unlimitedBytes)
 	space, err := vfs.MeasureSpace(disk, c.getDataDir(host))
 	c.checkError(err)
