@@ -31,8 +31,9 @@ type assignmentCache struct {
 	current, previous map[assignmentKey]assignment
 }
 
+// decodeFinish also accepts a failure, which ends an attempt too and always names it.
 func decodeFinish(group termraft.GroupID, data []byte) (_ assignmentKey, _ Command, isFinish bool) {
-	if decodeKind(data) != FinishTask {
+	if kind := decodeKind(data); kind != FinishTask && kind != FailTask {
 		return assignmentKey{}, Command{}, false
 	}
 	command, err := DecodeCommand(data)
@@ -41,7 +42,7 @@ func decodeFinish(group termraft.GroupID, data []byte) (_ assignmentKey, _ Comma
 
 // addAttempt returns data, unless it is a finish without an attempt whose assignment has been read.
 func (c *assignmentCache) addAttempt(group termraft.GroupID, data []byte) []byte {
-	if key, command, isFinish := decodeFinish(group, data); isFinish && !command.HasAttempt {
+	if key, command, isFinish := decodeFinish(group, data); isFinish && command.Kind == FinishTask && !command.HasAttempt {
 		if attempt, isKnown := c.findAttempt(key); isKnown {
 			return AppendFinishAttempt(nil, key.task, key.worker, attempt)
 		}
@@ -61,7 +62,7 @@ func (c *assignmentCache) recordReply(request *Request, sentCommand []byte, repl
 		c.recordRead(assignmentKey{request.Group, request.ID, reply.Task.Worker}, reply.Task.Attempt)
 	}
 	key, command, isFinish := decodeFinish(request.Group, sentCommand)
-	if request.Operation == OperationPropose && isFinish && command.HasAttempt {
+	if request.Operation == OperationPropose && isFinish && (command.HasAttempt || command.Kind == FailTask) {
 		if err := reply.Code.Err(); err == nil || errors.Is(err, ErrTaskNotAssigned) || errors.Is(err, ErrTaskNotFound) {
 			c.recordEnd(key, command.Attempt)
 		}

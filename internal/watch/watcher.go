@@ -124,11 +124,15 @@ func (w *Watcher) readChanges(maxBytes int, add func(*Event)) {
 		return
 	}
 	var delivered Event
-	for end := min(w.endPending, w.firstPending+maxScannedEvents); w.firstPending < end && maxBytes > 0; w.firstPending++ {
+	for end := min(w.endPending, w.firstPending+maxScannedEvents); w.firstPending < end; w.firstPending++ {
 		event, lineage := history.getEvent(w.firstPending), w.cursor.Lineage
+		isMatch := w.keys.Contains(event.Key)
+		if isMatch && maxBytes <= 0 { // only here, because the eviction of the event at firstPending ends the watcher
+			return
+		}
 		w.cursor = event.Cursor
 		w.cursor.Lineage = lineage
-		if w.keys.Contains(event.Key) {
+		if isMatch {
 			delivered = Event{Kind: KindChange, Key: event.Key, Data: event.Data, Cursor: w.cursor}
 			add(&delivered)
 			maxBytes -= event.getSize()
