@@ -48,6 +48,24 @@ With five hosts on one core in virtual time, both builds sharing that core, two 
 
 Prefetching the requests in the apply worker too made that 15% slower, and was dropped. That version also prefetched nil pointers.
 
+## Against the previous release
+
+[The manual](../docs/performance.md#on-one-machine) has the latencies. Three alternating runs, with all of this release's changes:
+
+| Load | Loop ns for an entry at 91aca88 | Now |
+|---|---|---|
+| 450,000/s, NVMe | 4,630, 4,390, 4,830 | 3,880, 3,660, 3,620 |
+| Tenfold | 4,030, 5,360, 4,860 | 3,500, 4,130, 4,280 |
+| Closed loop, six cores | 3,960, 4,330, 4,390 | 3,270, 3,450, 3,590 |
+| One group | 1,880, 1,730, 2,000 | 2,340, 2,130, 2,260 |
+
+Shorter rounds make smaller records, which takes back a part of the gain. **Three results are worse than 91aca88's, and are open:**
+
+- p99 at 240,000/s on a new log. Without garbage collections it was 9.2, 8.5 and 18 ms instead of 45, 17 and 43. In virtual time, half of the library's allocated bytes are the growth of the log's index,
+  which has an element for each record. A stall of 12 ms on one, two or five hosts caused no lasting wave of seals there. An index in fixed chunks, or one element for each batch, is the next step.
+- p99 at 450,000/s and at the tenfold load. The same cause is likely, but was not shown. The tenfold load's p99 also rose in two of three runs with the leader's fast path alone.
+- One group's rate, by 15%. It was not traced. Its 65,536 calls in flight probably exceed the memory for batches, so that entries are copied on the fast path and then expanded.
+
 ## What failed
 
 - Letting records bypass a replica on which reads wait. In a profile of nine real hosts, expansions were 8% of the loop's time. But each apply then causes a flush, and with three

@@ -203,10 +203,18 @@ func TestCommitReportIsPostponedOnlyWithoutCall(t *testing.T) {
 	variants := map[string]bool{"origin commits": true, "leader commits": false}
 	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, originCommits bool) {
 		if !originCommits {
+			// The origin then knows only of the leader's copy, whose report leaves before the commit.
+			s.getHost(2).disk.extraDelay = commitDelay / 20
+			s.getHost(3).disk.extraDelay = slowWriteTime
 			defer s.holdFrames(func(m message) bool { return m.sender == 2 && m.receiver == 3 }).stop()
 		}
 		proposal := s.getReplica(3).propose(0)
-		s.waitUntil(commitDelay/3, "the forwarded proposal", proposal.isCommitted)
+		last := s.getLastIndex(1) + 1
+		s.waitUntil(commitDelay/3, "the leader's commit", func() bool {
+			_, commit := s.getRaft(1).GetStreamedIndexes()
+			return commit == last
+		})
+		s.waitUntil(3*s.settings.networkDelay, "the forwarded proposal", proposal.isCommitted)
 		s.require(s.getApplied(2) < s.getLastIndex(1), "the report to host 2 was not postponed")
 		s.waitForApply(2, commitDelay)
 	})

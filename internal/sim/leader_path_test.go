@@ -119,3 +119,26 @@ func TestEntryThatWaitsForABatchPrecedesTheNextOrdinaryOne(t *testing.T) {
 		s.require(c.getResult().Index == last+1, "the entry has index %d, expected %d", c.getResult().Index, last+1)
 	})
 }
+
+func TestGroupOfFiveDoesNotCommitByTheQuorumOfAGroupOfThree(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		for _, id := range []wire.HostID{4, 5} {
+			s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, id))
+			s.runFor(electionTimeout / 2)
+		}
+		s.getHost(4).crash(false)
+		s.getHost(5).crash(false)
+		s.startBatches()
+		for range 3 {
+			s.waitForSuccess(s.proposeOnAllGroups()...)
+			s.runFor(commitDelay)
+		}
+		s.require(s.getRaft(1).IsOnFastPath() && s.selectGroup(2).getRaft(1).IsOnFastPath(), "a leader is not on its fast path")
+		responses := s.holdMessages(wire.KindAppendResponse, 3, 1)
+		calls := s.proposeOnAllGroups() // both go to hosts 2 and 3, but group 2 needs both
+		s.waitForSuccess(calls[0])
+		s.requireNoResult(calls[1])
+		s.releaseFrames(responses)
+		s.waitForSuccess(calls[1])
+	})
+}
