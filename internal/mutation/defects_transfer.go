@@ -1,7 +1,6 @@
 package main
 
 var transferDefects = []defect{
-	{"lost chunks are not requested again", "transfer/receiver.go", "d.repeatLostRequests()", ""},
 	{"silent source is not probed", "transfer/receiver.go", "d.sendProbe(e.Now)", ""},
 	{"suspension leaks the window", "transfer/download.go", "d.source.inflightBytes -= c.sizeBytes", ""},
 	{"resumption skips the dropped chunks", "transfer/download.go", "d.requestOffset = d.writeOffset", ""},

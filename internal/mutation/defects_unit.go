@@ -5,7 +5,7 @@ import "slices"
 // unitDefects are in code that the simulator replaces or rarely reaches, or that affects only speed. The tests of the
 // defect's own package must catch each.
 var unitDefects = slices.Concat(
-	overlapDefects,
+	overlapDefects, chunkDefects,
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
 	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects,
 )
@@ -13,4 +13,9 @@ var unitDefects = slices.Concat(
 // frameDefects needs a frame that the simulator's handshakes almost always prevent.
 var frameDefects = []defect{
 	{"frame of another incarnation is read", "loop/frame_input.go", "l.peers.IsForeignIncarnation(info.Incarnation)", "false"},
+}
+
+// chunkDefects costs only time, because probes request lost chunks too.
+var chunkDefects = []defect{
+	{"lost chunks are not requested again", "transfer/receiver.go", "d.repeatLostRequests()", ""},
 }

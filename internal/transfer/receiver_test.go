@@ -155,3 +155,16 @@ func TestWriteOfAnAbandonedTransferIsDiscarded(t *testing.T) {
 		t.Errorf("isCurrent is %t and isDiscarded is %t, expected false and true", isCurrent, isDiscarded)
 	}
 }
+
+func TestOvertakenChunkIsRequestedAgain(t *testing.T) {
+	r := startTransfers(1, 2*testChunkBytes)
+	lost := &r.transfers[1].chunks[0]
+	firstSequence := lost.lastSequence
+	r.deliverChunks(r.source, 1)
+	for range 2 { // without a silence, after which a probe would request it too
+		r.Maintain(1)
+	}
+	if lost.lastSequence == firstSequence {
+		t.Errorf("chunk 0 still has the request %d, expected a later one", firstSequence)
+	}
+}
