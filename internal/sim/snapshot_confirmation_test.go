@@ -126,6 +126,21 @@ func TestUnconfirmedCopyDoesNotOutvoteTheCorrectReplica(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedCopyThatLeadsDoesNotReplaceTheCorrectState(t *testing.T) {
+	runCopyScripts(t, func(s *script) {
+		s.copyWrongState()
+		s.transferLeadership(3)
+		wrong := s.getReplica(1).state.deviation
+		s.getHost(2).start()
+		s.requireAlways(25*electionTimeout, "the state of host 2 differs from the copy", func() bool {
+			return !s.hasDiverged(2) && s.getReplica(2).state.deviation != wrong
+		})
+		call := s.getReplica(1).startRebuild(20 * electionTimeout)
+		s.rebuildReplica(3)
+		s.waitUntil(15*electionTimeout, "the rebuild of host 1", call.IsDone)
+	})
+}
+
 func TestConfirmedCopyCountsAgainAfterARestart(t *testing.T) {
 	runHashScripts(t, 3, func(s *script) {
 		s.crashHosts(2)
