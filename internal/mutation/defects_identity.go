@@ -25,12 +25,12 @@ var identityDefects = []defect{
 }
 
 // wholeHostTests selects the tests that must catch wholeHostDefects.
-const wholeHostTests = "^Test(Recovered|Recovery|Emptied|EmptyHost|Cop(y|ies)Of|CopyThat|CopyWith|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA)"
+const wholeHostTests = "^Test(Recovered|Recovery|Emptied|EmptyHost|Cop(y|ies)Of|CopyThat|CopyWith|OutdatedCopy|Moved|MajorityThat|Rebuilt|Repeated|ChangeStreamShares|DatabaseOfA|UnconfirmedStream)"
 
 // wholeHostDefects needs what the simulator lacks: offline recoveries, hosts with different Peers, and change streams.
 var wholeHostDefects = []defect{
 	{"stream is usable without a check", "loop/snapshot_source.go", "case !r.group.HasHash:", "case true:"},
-	{"change stream shares the log's buffers", "loop/entry_lookup.go", "if len(event.Entries) != 1 || l.environment.CopiesData(&event.Entries[0]) {", "if false {"},
+	{"change stream shares the log's buffers", "host/entry_reader.go", "wire.CloneData(entries)", ""},
 	{"database of a copied cluster is resumed", "loop/database.go", " && d.history != task.HistoryForeign", ""},
 	{"database keeps the label of an earlier history", "loop/database.go", " || d.history != task.HistoryOwn", ""},
 	{"label precedes its history id", "loop/database.go", "isHistoryDurable && ", "(isHistoryDurable || true) && "},
