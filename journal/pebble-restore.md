@@ -27,3 +27,16 @@ table of the last level unless one above overlaps it, and an idle host has none.
 that it covers without any write. `Excise` is used when the flush of the tombstone does not fit.
 
 After a restore, such shared tables keep the old state's bytes until further writes compact them: at most two tables in each level.
+
+## Result
+
+Three hosts and their load of 20,000 writes a second shared six cores of an idle machine. One host with 300 groups of 10 MiB was wiped. Two runs:
+
+| | Before (one run, another machine) | Now | Target |
+|---|--:|--:|--:|
+| Rebuild, s | 112 | 44.5, 45.7 | 25 |
+| Written by that host, in multiples of the state | 8 | 1.22, 1.15 | 1.5 |
+| Peak disk use of a sender, in multiples of that at rest | 1.5 | 1.16, 1.18 | 1.3 |
+| p99 meanwhile; before the wipe, ms | 111; 13 | 141, 183; 138, 145 | Twice that before the wipe |
+
+The senders were still compacting their fill, at over 85 MiB/s each, which probably explains both the time and the high latency before the wipe.

@@ -58,3 +58,15 @@ They are marked experimental, and these defects showed in its source or in tests
 | Its last write or its sync fails, as on a full volume | Dereferences nil |
 
 A wrong guess: the first benchmark showed no gain from blob files, because `Options.Parse` had reset the policy.
+
+## Small records on small hosts: a miss
+
+Three hosts with `GOMAXPROCS=2` and their load shared six cores of an idle machine with 128 GiB. Each had 1.2 GiB of 128-byte records, and the
+read-modify-writes began directly after a bulk fill. The target was 60,000 a second with a p99 of 200 ms. The two rows are from different sandboxes.
+
+| Code | p99 at 15,000/s, ms | Highest rate | At 60,000/s |
+|---|---|---|---|
+| Before | 36, 23, 15 | 30,000, 15,000, 30,000 | p50 3,199 and 351 ms; p99 9,657 and 7,946 |
+| Memtables of 256 MiB | 455, 172, 427 | 0, 30,000, 0 | p50 39 ms; p99 486 (one run) |
+
+The likely cause, not confirmed by a profile: the larger memtables let the fill leave more to compact, and a flush beside that compaction takes both cores for seconds.
