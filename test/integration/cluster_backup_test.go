@@ -84,8 +84,15 @@ func TestBackupTurnsToAnotherReplicaIfItsSourceStops(t *testing.T) {
 	runDeployment(t, 5, placement{1: {3, 4, 5}}, func(c *directoryCluster) {
 		c.commitCommand(3, 1, largeCommand)
 		c.checkError(c.getGroup(3, 1).TransferLeadership(c.newContext(), 3))
+		// The large command makes snapshots due. Once those have ended, only the backup's source saves one.
+		time.Sleep(5 * electionTimeout)
+		c.commitCommand(3, 1, "last")
+		savedCounts := map[hostID]uint64{}
+		for _, id := range c.hostIDs {
+			savedCounts[id] = c.hosts[id].Stats().SnapshotsSaved
+		}
 		output := &hookWriter{hook: func() {
-			i := slices.IndexFunc(c.hostIDs, func(id hostID) bool { return c.hosts[id].Stats().SnapshotsSaved > 0 })
+			i := slices.IndexFunc(c.hostIDs, func(id hostID) bool { return c.hosts[id].Stats().SnapshotsSaved > savedCounts[id] })
 			c.stopHosts(c.hostIDs[i])
 		}}
 		info, err := c.hosts[1].Backup(c.Context(), output, termraft.BackupOptions{})
@@ -93,13 +100,13 @@ func TestBackupTurnsToAnotherReplicaIfItsSourceStops(t *testing.T) {
 		expectTrue(c.T, uint64(output.Len()) > info.Groups[0].Bytes+256<<10, "the first source has supplied the whole group")
 
 		restored := c.restoreCluster(output.Bytes())
-		restored.expectCommandsOn([]hostID{3, 4, 5}, 1, "first", largeCommand)
+		restored.expectCommandsOn([]hostID{3, 4, 5}, 1, "first", largeCommand, "last")
 		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, bytes.NewReader(output.Bytes()), termraft.GroupRestoreOptions{TrustClock: true})
 		expectMessage(c.T, err, `the backup is of cluster "original", but this is cluster "restored"`)
 		c.checkError(restored.hosts[3].DestroyGroup(c.newContext(), 1))
 		_, err = restored.hosts[3].RestoreGroup(c.newContext(), 1, output, termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true})
 		c.checkError(err)
-		restored.expectCommands(3, 1, "first", largeCommand)
+		restored.expectCommands(3, 1, "first", largeCommand, "last")
 	})
 }
 
