@@ -94,7 +94,8 @@ func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasE
 	var unknownErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := call()
-		if err == nil || result.Outcome == Committed || ctx.Err() != nil || !errors.Is(err, ErrTimeout) && !IsRetryable(err) {
+		isTransient := errors.Is(err, ErrTimeout) || errors.Is(err, ErrSkipped) || IsRetryable(err)
+		if !isTransient || result.Outcome == Committed || ctx.Err() != nil {
 			if result.Outcome == NotLeader && unknownErr != nil {
 				result.Outcome, err = Unknown, errors.Join(unknownErr, ctx.Err())
 			}

@@ -181,7 +181,8 @@ func (c *httpCall) registerSession() error {
 
 func (c *httpCall) proposeCommand() error {
 	request := wireRequest{opcode: opcodeProposeIdempotent}
-	if key := c.request.Header.Get("Idempotency-Key"); key != "" {
+	if keys := c.request.Header.Values("Idempotency-Key"); len(keys) > 0 {
+		key := keys[0]
 		sessionText, sequenceText, _ := strings.Cut(strings.Trim(key, `"`), "-")
 		session, sessionErr := strconv.ParseUint(sessionText, 10, 64)
 		sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)

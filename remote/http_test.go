@@ -91,6 +91,7 @@ func TestHTTPCommandIsAppliedOnceOnAnyHost(t *testing.T) {
 		h.expectResponse(1, "POST 1/propose", "a", 409, "sequence_expired", key+"-1")
 		h.expectResponse(1, "POST 1/propose", "a", 409, "session_evicted", "Idempotency-Key=7-1")
 		h.expectResponse(1, "POST 1/propose", "a", 400, "SESSION-SEQUENCE", "Idempotency-Key=8e03978e")
+		h.expectResponse(1, "POST 1/propose", "a", 400, "SESSION-SEQUENCE", "Idempotency-Key=")
 		h.expectResponse(1, "POST 1/propose", strings.Repeat("x", MaxRequestBytes+1), 413, "too_large")
 		h.expectResponse(1, "POST 1/propose", "c", 200, "3")
 		h.expectResponse(2, "POST 1/read?min_index=1000", "", 400, "MinIndex")

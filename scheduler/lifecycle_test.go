@@ -134,6 +134,7 @@ func TestLifecycleThroughBothInterfaces(t *testing.T) {
 	waitUntil(t, "all hosts know the finalization", func() bool {
 		return !slices.ContainsFunc(testHostIDs, func(id termraft.HostID) bool { return !cluster.services[id].host.IsUpgradeFinalized() })
 	})
+	waitUntil(t, "the group has preconditions", cluster.getShard(1).State.hasPreconditions)
 	checkError(t, client.SubmitLimitedTask(ctx, testGroup, "a", 2, nil))
 	checkError(t, client.RegisterWorker(ctx, testGroup, "w", 1))
 	checkError(t, client.FailAttempt(ctx, testGroup, "a", "w", expectAssignment("a", false)))
