@@ -21,6 +21,7 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 		t.addOperation(call)
 		return
 	}
+	isFenced := call.Fence != 0 // a call that has ended may already be reused
 	switch {
 	case faults.HaltErr != nil:
 		call.Abort(faults.HaltErr)
@@ -46,7 +47,7 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 	default:
 		t.proposals.addPending(call)
 	}
-	t.proposals.mayHaveFenced = t.proposals.mayHaveFenced || call.Fence != 0
+	t.proposals.mayHaveFenced = t.proposals.mayHaveFenced || isFenced
 }
 
 // EnableRetries lets the next flush send rejected proposals, transfer requests, redundancy checks and lost read
