@@ -23,7 +23,7 @@ const (
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
 	// maxSublevelCount leaves room for the small flushes of many labels.
-	maxSublevelCount = 48
+	maxSublevelCount = 16
 	filterBitsPerKey = 10
 )
 
@@ -41,9 +41,11 @@ func (d *Database) getValueSeparation() pebble.ValueSeparationPolicy {
 func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	memoryBytes := readMemoryLimit(os.DirFS("/"))
 	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
+	// A flush beside a compaction takes two cores, so a host with few gets short flushes.
+	memtableBytes := min(memoryBytes/memtableDivisor, int64(runtime.GOMAXPROCS(0)-1)*minMemtableBytes, maxMemtableBytes)
 	settings = &pebble.Options{
 		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
-		MemTableSize:          uint64(min(max(memoryBytes/memtableDivisor, minMemtableBytes), maxMemtableBytes)),
+		MemTableSize:          uint64(max(memtableBytes, minMemtableBytes)),
 		MaxOpenFiles:          int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
 		L0StopWritesThreshold: maxSublevelCount,
 		// The host's log has every entry that a crash can take from the memtables. Pebble's own would spare a restart
@@ -67,8 +69,8 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes)) / 2
 	if settings.Cache == nil {
 		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
-		memtableBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
-		settings.CacheSize = memtableBytes + cacheBytes
+		reservedBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
+		settings.CacheSize = reservedBytes + cacheBytes
 	}
 	return settings, cacheBytes
 }
