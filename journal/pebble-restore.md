@@ -30,7 +30,7 @@ After a restore, such shared tables keep the old state's bytes until further wri
 
 ## Result
 
-Three hosts and their load of 20,000 writes a second shared six cores of an idle machine. One host with 300 groups of 10 MiB was wiped. Two runs:
+Three hosts and their load of 20,000 writes a second shared six cores of an idle machine. One host with 300 groups of 10 MiB was wiped. Two runs, with memtables of 256 MiB, which such hosts no longer get:
 
 | | Before (one run, another machine) | Now | Target |
 |---|--:|--:|--:|

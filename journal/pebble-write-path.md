@@ -62,11 +62,13 @@ A wrong guess: the first benchmark showed no gain from blob files, because `Opti
 ## Small records on small hosts: a miss
 
 Three hosts with `GOMAXPROCS=2` and their load shared six cores of an idle machine with 128 GiB. Each had 1.2 GiB of 128-byte records, and the
-read-modify-writes began directly after a bulk fill. The target was 60,000 a second with a p99 of 200 ms. The two rows are from different sandboxes.
+read-modify-writes began directly after a bulk fill. The target was 60,000 a second with a p99 of 200 ms. Only the last two rows share a sandbox, whose sync latency fell from run to run.
 
 | Code | p99 at 15,000/s, ms | Highest rate | At 60,000/s |
 |---|---|---|---|
 | Before | 36, 23, 15 | 30,000, 15,000, 30,000 | p50 3,199 and 351 ms; p99 9,657 and 7,946 |
 | Memtables of 256 MiB | 455, 172, 427 | 0, 30,000, 0 | p50 39 ms; p99 486 (one run) |
+| **Memtables of 32 MiB for each core but one, and a stop at 16 sublevels** | 55, 104, 15 | 15,000, 30,000, 30,000 | p50 100 and 36 ms; p99 7,131 and 591 |
+| The same with urgent pieces of 1 MiB, not taken | 179, 71, 21 | 30,000 in all | p50 5,042, 238 and 38 ms; p99 10,997, 8,120 and 238 |
 
-The likely cause, not confirmed by a profile: the larger memtables let the fill leave more to compact, and a flush beside that compaction takes both cores for seconds.
+The likely cause of the second row, not confirmed by a profile: the larger memtables let the fill leave more to compact, and a flush beside that compaction takes both cores for seconds.
