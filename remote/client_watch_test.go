@@ -194,6 +194,7 @@ func limitEvents(config *termraft.Config) { config.MaxEventBytes = 1 << 20 }
 
 func TestStalledWatchHoldsOneWindowAndDelaysNoOther(t *testing.T) {
 	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{ConfigureHost: limitEvents}, func(t *testing.T, c *watchCluster) {
+		c.SetLeader(testGroup, 1) // otherwise the client moves to the leader, where the stalled watch does not follow
 		client, gate := c.newClient(ClientConfig{}, 1), make(chan struct{})
 		stalled, prompt := c.startMirror(client, testGroup, allKeys, func() { <-gate }), c.startMirror(client, testGroup, allKeys, nil)
 		c.waitForMirror(prompt, 1)
