@@ -110,6 +110,7 @@ func (r *Replica) Resign() {
 // refreshFollowers keeps one follower for each other host of the latest and of the committed membership, so that a
 // removed host learns that its removal has committed.
 func (r *Replica) refreshFollowers() {
+	r.leaveFastPath() // its state refers to the current followers
 	e := r.environment
 	l := r.leadership
 	l.committedMembership = r.log.getMembershipAt(r.commit)
@@ -166,6 +167,7 @@ func (r *Replica) acceptFollower(from *Link, envelope *wire.Envelope) *follower 
 
 // handleIdentity starts over with a host that has a new replica id. Until a promotion lists that id, it is a learner.
 func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Identity) {
+	r.leaveFastPath() // its state refers to the current followers
 	expected := wire.Member{Host: from.Host, Replica: m.Expected}
 	r.recordReportedID(from.Host, actual)
 	if r.campaign != nil {
