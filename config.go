@@ -7,10 +7,8 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -19,7 +17,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
-	"github.com/lorimer-scheduling/termraft/internal/watch"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -262,86 +259,3 @@ func (c *Config) validateMetadata() error {
 }
 
 func (c *Config) isLoopbackOnly() bool { return c.TLS == nil && !c.InsecurePlaintext }
-
-// GroupConfig configures one replica. A program passes the same value on every start.
-type GroupConfig struct {
-	ID GroupID
-	// InitialVoters creates the group unless the catalog has it, or has had it. That needs an initialized cluster (see
-	// [Host.InitCluster]), and all of them running with the same list; until then [Status].Err says what is missing.
-	// It creates no group once the catalog has been rebuilt or recovered, because that may have forgotten one.
-	// It is empty on a host that joins later through [Group.AddMember].
-	InitialVoters []HostID
-	// VoterCount, if positive, makes a group that InitialVoters creates a managed one; see [Placement]. It has no
-	// effect on a group that exists.
-	VoterCount int
-	// StateMachine must be in its initial state. The host restores the latest snapshot into it and replays the log.
-	// A [PersistentStateMachine] resumes from its database instead.
-	StateMachine StateMachine
-	Jobs         []Job
-	// OnDeleted, if set, is called when the host has deleted this replica: it has moved away, its group was destroyed,
-	// or [Host.DeleteGroup] was called. The state machine and the jobs have returned, so the program can release their
-	// resources. The group does not start here again before the call has returned.
-	//
-	// A deletion stays recorded until then, also across a crash, which may repeat the call. If the group has not run
-	// since [Open], the host asks [Config].OnUnknownGroup for it. Otherwise its next run stops at once, and makes the call.
-	// There is no call for a [PersistentStateMachine] whose database has the label of another group or cluster.
-	OnDeleted func()
-}
-
-func (c *GroupConfig) validate() error {
-	switch {
-	case c.ID == 0:
-		return errors.New("GroupConfig.ID is 0; it must be positive")
-	case c.VoterCount < 0:
-		return fmt.Errorf("GroupConfig.VoterCount is %d; it must not be negative", c.VoterCount)
-	case c.StateMachine == nil:
-		return fmt.Errorf("GroupConfig.StateMachine of group %d is nil", c.ID)
-	}
-	if err := checkVoters("GroupConfig.InitialVoters", c.InitialVoters); err != nil {
-		return err
-	}
-	for i, job := range c.Jobs {
-		if job.Name == "" || slices.ContainsFunc(c.Jobs[:i], func(other Job) bool { return other.Name == job.Name }) {
-			return fmt.Errorf("GroupConfig.Jobs[%d].Name is %q; names must be set and distinct", i, job.Name)
-		}
-		if job.Run == nil {
-			return fmt.Errorf("GroupConfig.Jobs[%d].Run of job %q is nil", i, job.Name)
-		}
-	}
-	return checkExtensions(c.StateMachine)
-}
-
-func checkVoters(name string, voters []HostID) error {
-	for i, voter := range voters {
-		if voter == 0 || slices.Contains(voters[:i], voter) {
-			return fmt.Errorf("%s is %v; host ids must be positive and distinct", name, voters)
-		}
-	}
-	return nil
-}
-
-// StateMachine is the state that a group replicates. The host never calls two of its methods at once; code that reads
-// the state from other goroutines needs its own lock. It may also implement [BatchApplier], [PersistentStateMachine]
-// and [StateHasher].
-type StateMachine interface {
-	// Apply applies one committed proposal, and must be deterministic. Its result becomes [Result].Value on the
-	// proposing host. A panic halts this replica at this entry.
-	Apply(entry Entry) any
-	// Snapshot returns a point-in-time view, and should be cheap. Its WriteTo runs concurrently with Apply and
-	// Restore. It is closed afterwards if it is an [io.Closer].
-	Snapshot() (io.WriterTo, error)
-	// Restore replaces the whole state with what a view's WriteTo wrote, on this or another host. After an error the
-	// replica serves nothing until a retry has succeeded.
-	Restore(reader io.Reader) error
-}
-
-// Entry is a committed proposal.
-type Entry struct {
-	// Index ascends, with gaps where the log holds the library's own entries.
-	Index, Term uint64
-	// Data must not be modified. It stays valid, but may share a buffer with other entries: clone what is kept
-	// for long.
-	Data []byte
-
-	emitter *watch.Emitter
-}

@@ -121,3 +121,20 @@ func wrapDeletionError(id GroupID, isOutcomeUnknown bool, err error) error {
 	}
 	return wrapError(err, "delete group %d", id)
 }
+
+// RebuildReplica replaces the state of this host's running replica of a group with a snapshot from the leader, and
+// returns after the Restore. It is the remedy for [ErrDiverged], and for a state machine that has failed on this host
+// alone. The replica serves nothing meanwhile, and hands over its leadership, but keeps its log and its vote.
+//
+// Only ctx bounds the call. If that ends before the snapshot has arrived, the replica stays as it was. id may be
+// [CatalogGroupID].
+func (h *Host) RebuildReplica(ctx context.Context, id GroupID) error {
+	if runs := h.core.ListCatalogRuns(); id == CatalogGroupID && len(runs) > 0 {
+		return wrapError(runs[len(runs)-1].Rebuild(ctx), "rebuild group %d", id)
+	}
+	group, isRunning := h.Group(id)
+	if !isRunning {
+		return fmt.Errorf("termraft: rebuild group %d: it is not running on host %d: %w", id, h.ID(), ErrClosed)
+	}
+	return wrapError(group.replica.Rebuild(ctx), "rebuild group %d", id)
+}

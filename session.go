@@ -4,107 +4,122 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
-
-	"github.com/lorimer-scheduling/termraft/internal/request"
-	"github.com/lorimer-scheduling/termraft/internal/session"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"time"
 )
 
-// ClientID identifies a client of one group. It is random, and works on every replica of that group.
-type ClientID uint64
+// The bounds of the pause between two attempts of a Session.
+const minRetryDelay, maxRetryDelay = 2 * time.Millisecond, 250 * time.Millisecond
 
-// MaxClientWindow is the largest window that [Group.RegisterClient] accepts: 8,192.
-const MaxClientWindow = session.MaxWindow
+// Session proposes commands that apply at most once, however often they are retried. It is safe for concurrent use.
+type Session struct {
+	group *Group
+	// slots[s%len(slots)] is full while sequence number s may be retried.
+	slots []chan struct{}
+	// lock is a mutex whose wait a context can end. It guards the fields below.
+	lock         chan struct{}
+	client       ClientID // zero until the next call registers one
+	lastSequence uint64
+}
 
-// The causes with which the group refuses a [Group.ProposeOnce]. The refused call applies nothing, and no retry will.
-// Its outcome is [Unknown], because an earlier call with that client and sequence may have been applied.
-var (
-	// ErrClientEvicted says that the client was evicted or unregistered, or was never registered with this group.
-	ErrClientEvicted = session.ErrClientEvicted
-	// ErrSequenceExpired says that a sequence number at least one window higher has been applied.
-	ErrSequenceExpired = session.ErrSequenceExpired
-	// ErrSequenceReused says that the sequence number has been applied with other data.
-	ErrSequenceReused = session.ErrSequenceReused
-)
+// NewSession returns a session in which at most window calls are in flight. Its first call registers a client, as
+// [Group.RegisterClient] describes.
+func (g *Group) NewSession(window int) (*Session, error) {
+	if window < 1 || window > MaxClientWindow {
+		return nil, fmt.Errorf("%w: window is %d, expected 1 to %d", ErrInvalidSession, window, MaxClientWindow)
+	}
+	s := &Session{group: g, slots: make([]chan struct{}, window), lock: make(chan struct{}, 1)}
+	for i := range s.slots {
+		s.slots[i] = make(chan struct{}, 1)
+	}
+	return s, nil
+}
 
-var (
-	// ErrValueUnavailable goes with [Committed]: the call was a duplicate, and this replica received the original in a
-	// snapshot, or has dropped its value at [Config].MaxSessionValueBytes. The result has the original's Index and Term
-	// but no Value.
-	ErrValueUnavailable = session.ErrValueUnavailable
-	// ErrInvalidSession goes with [NotLeader]: the client id, the sequence number or the window is out of range.
-	ErrInvalidSession = errors.New("invalid session argument")
-)
-
-// ValueSizer is a value of Apply that reports its memory for [Config].MaxSessionValueBytes. Without it, strings and slices
-// are counted, also within structs, but nothing behind a pointer or in a map.
-type ValueSizer interface{ GetValueBytes() int }
-
-// RegisterClient returns a new id for [Group.ProposeOnce]. It has the time bound and the errors of [Group.Propose], and
-// is safe to call again after any error.
+// Propose repeats [Group.ProposeOnce] until the command has committed, ctx is done, or no retry can succeed. Only ctx
+// bounds it. The outcome covers all attempts: after [NotLeader] the command is never applied, and after [Unknown] at most once.
 //
-// The client must not propose sequence number s+window, or a higher one, while it may still retry s. A client that
-// waits for each result needs a window of 1.
-//
-// A group has 65,536 slots, of which a client takes window+3. When they are used up, a registration evicts the clients
-// that have gone longest without a proposal. No client expires with time.
-func (g *Group) RegisterClient(ctx context.Context, window int) (ClientID, error) {
-	// Each id is proposed by one call and so commits at most once: nothing can register an evicted id again.
-	operation := session.Operation{
-		Kind: session.KindRegister, Client: 1 + rand.Uint64N(math.MaxUint64), Argument: uint64(window),
+// An evicted client is replaced. The call then ends as Unknown if one of its earlier attempts did.
+func (s *Session) Propose(ctx context.Context, data []byte) (Result, error) {
+	var evicted ClientID
+	for {
+		client, sequence, err := s.beginCall(ctx, evicted)
+		if err != nil {
+			return Result{Outcome: NotLeader}, err
+		}
+		result, hasEarlierUnknown, err := retryCall(ctx, func() (Result, error) { return s.group.ProposeOnce(ctx, client, sequence, data) })
+		<-s.slots[sequence%uint64(len(s.slots))]
+		if hasEarlierUnknown || !errors.Is(err, ErrClientEvicted) {
+			return result, err
+		}
+		evicted = client
 	}
-	if _, err := g.call(ctx, g.prepareSessionProposal(request.Acquire(), operation)); err != nil {
-		return 0, err
-	}
-	return ClientID(operation.Client), nil
 }
 
-// UnregisterClient frees the slots of client. It is idempotent, and has the time bound and errors of [Group.Propose].
-func (g *Group) UnregisterClient(ctx context.Context, client ClientID) error {
-	operation := session.Operation{Kind: session.KindUnregister, Client: uint64(client)}
-	_, err := g.call(ctx, g.prepareSessionProposal(request.Acquire(), operation))
-	return err
-}
-
-// ProposeOnce is a [Group.Propose] that is safe to repeat after [Unknown], on any replica. Of all calls with one client
-// and sequence, which must pass the same data, at most one reaches the state machine. Sequence numbers start at 1, may
-// have gaps, and may commit in any order.
-//
-// A duplicate is [Committed], with the Index and Term of the original. Its Value is the one that this replica's Apply
-// returned, which the replica keeps until the client's window has moved past it; see [ErrValueUnavailable].
-//
-// [NotLeader] describes this call alone, not earlier ones. A call that ends between commit and apply is [Unknown].
-// Stop retrying after [ErrClientEvicted], [ErrSequenceExpired] or [ErrSequenceReused].
-func (g *Group) ProposeOnce(ctx context.Context, client ClientID, sequence uint64, data []byte) (Result, error) {
-	return g.call(ctx, g.prepareSessionProposal(request.Acquire(), newSessionCommand(client, sequence, data)))
-}
-
-// ProposeOnceAsync is [Group.ProposeOnce] without the wait.
-func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) *Future {
-	operation := newSessionCommand(client, sequence, data)
-	if g.host.quota.IsLimiting() && operation.Validate() == nil && g.refuseEarly(data) {
-		return &g.refusal
+// beginCall registers a client if the session has none or has evicted, and waits until the next sequence number is within
+// the window. Its error wraps ErrNotLeader.
+func (s *Session) beginCall(ctx context.Context, evicted ClientID) (_ ClientID, sequence uint64, _ error) {
+	if err := acquireSlot(ctx, s.lock); err != nil {
+		return 0, 0, err
 	}
-	future := &Future{group: g.root}
-	g.prepareSessionProposal(&future.request, operation)
-	return g.submit(future)
+	defer func() { <-s.lock }()
+	if s.client == 0 || s.client == evicted {
+		_, _, err := retryCall(ctx, func() (_ Result, err error) {
+			s.client, err = s.group.RegisterClient(ctx, len(s.slots))
+			return Result{Outcome: NotLeader}, err
+		})
+		if errors.Is(err, ErrNotLeader) {
+			return 0, 0, err
+		} else if err != nil { // the outcome in err is the registration's, and not the command's
+			return 0, 0, errors.Join(fmt.Errorf("%w: register a client: %s", ErrNotLeader, err.Error()), ctx.Err())
+		}
+	}
+	if err := acquireSlot(ctx, s.slots[(s.lastSequence+1)%uint64(len(s.slots))]); err != nil {
+		return 0, 0, err
+	}
+	s.lastSequence++
+	return s.client, s.lastSequence, nil
 }
 
-func newSessionCommand(client ClientID, sequence uint64, data []byte) session.Operation {
-	return session.Operation{Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data}
+func acquireSlot(ctx context.Context, slot chan<- struct{}) error {
+	select {
+	case slot <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrNotLeader, getContextError(ctx))
+	}
 }
 
-// prepareSessionProposal applies the size limit of a plain proposal to the operation's Data.
-func (g *Group) prepareSessionProposal(call *request.Request, operation session.Operation) *request.Request {
-	g.prepareProposal(call, wire.EntryCommand, operation.Data)
-	if err := operation.Validate(); err != nil {
-		call.Abort(fmt.Errorf("%w: %w", ErrInvalidSession, err))
+// retryCall repeats call while its error is transient. hasEarlierUnknown says that an attempt before the last was Unknown.
+func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasEarlierUnknown bool, _ error) {
+	var unknownErr error
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		result, err := call()
+		isTransient := errors.Is(err, ErrTimeout) || errors.Is(err, ErrSkipped) || IsRetryable(err)
+		if !isTransient || result.Outcome == Committed || ctx.Err() != nil {
+			if result.Outcome == NotLeader && unknownErr != nil {
+				result.Outcome, err = Unknown, errors.Join(unknownErr, ctx.Err())
+			}
+			return result, unknownErr != nil, err
+		}
+		if result.Outcome == Unknown {
+			unknownErr = err
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-ctx.Done():
+		}
 	}
-	if !call.IsDone() {
-		call.EntryKind = wire.EntrySession
-		call.JoinData(operation.AppendHeader(make([]byte, 0, 32)), operation.Data)
+}
+
+// Close unregisters the session's client, which otherwise stays until it is evicted. A later Propose registers another.
+func (s *Session) Close(ctx context.Context) error {
+	if err := acquireSlot(ctx, s.lock); err != nil {
+		return err
 	}
-	return call
+	defer func() { <-s.lock }()
+	client := s.client
+	if s.client = 0; client == 0 {
+		return nil
+	}
+	return s.group.UnregisterClient(ctx, client)
 }

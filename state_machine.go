@@ -1,16 +1,23 @@
 package termraft
 
 import (
-	"bytes"
-	"context"
-	"fmt"
 	"io"
-	"unsafe"
-
-	"github.com/lorimer-scheduling/termraft/internal/apply"
-	"github.com/lorimer-scheduling/termraft/internal/watch"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
+
+// StateMachine is the state that a group replicates. The host never calls two of its methods at once; code that reads
+// the state from other goroutines needs its own lock. It may also implement [BatchApplier], [PersistentStateMachine]
+// and [StateHasher].
+type StateMachine interface {
+	// Apply applies one committed proposal, and must be deterministic. Its result becomes [Result].Value on the
+	// proposing host. A panic halts this replica at this entry.
+	Apply(entry Entry) any
+	// Snapshot returns a point-in-time view, and should be cheap. Its WriteTo runs concurrently with Apply and
+	// Restore. It is closed afterwards if it is an [io.Closer].
+	Snapshot() (io.WriterTo, error)
+	// Restore replaces the whole state with what a view's WriteTo wrote, on this or another host. After an error the
+	// replica serves nothing until a retry has succeeded.
+	Restore(reader io.Reader) error
+}
 
 // BatchApplier is an optional interface of a [StateMachine]. The host then calls ApplyBatch instead of Apply, with the
 // entries that are ready, so that they can share a lock or a transaction. It also saves the copy of each entry's Data.
@@ -97,17 +104,6 @@ type StagedReferencer interface {
 	EncodeStagedReference(id uint64) []byte
 }
 
-// referenceCommitter implements StagedRestorer.
-type referenceCommitter struct {
-	StagedReferencer
-	machine StateMachine
-}
-
-// CommitStaged implements StagedRestorer.
-func (c referenceCommitter) CommitStaged(id uint64) error {
-	return c.machine.Restore(bytes.NewReader(c.EncodeStagedReference(id)))
-}
-
 // SnapshotSizer is an optional interface of the view that [StateMachine].Snapshot returns. It lets the receiver of a
 // stream check its disk space before the transfer.
 type SnapshotSizer interface {
@@ -123,76 +119,4 @@ type StateHasher interface {
 	// version. No entry is applied during the call, so keep the hash of a large state up to date in Apply. Zero leaves
 	// this replica out of the comparison.
 	HashState() uint64
-}
-
-// RebuildReplica replaces the state of this host's running replica of a group with a snapshot from the leader, and
-// returns after the Restore. It is the remedy for [ErrDiverged], and for a state machine that has failed on this host
-// alone. The replica serves nothing meanwhile, and hands over its leadership, but keeps its log and its vote.
-//
-// Only ctx bounds the call. If that ends before the snapshot has arrived, the replica stays as it was. id may be
-// [CatalogGroupID].
-func (h *Host) RebuildReplica(ctx context.Context, id GroupID) error {
-	if runs := h.core.ListCatalogRuns(); id == CatalogGroupID && len(runs) > 0 {
-		return wrapError(runs[len(runs)-1].Rebuild(ctx), "rebuild group %d", id)
-	}
-	group, isRunning := h.Group(id)
-	if !isRunning {
-		return fmt.Errorf("termraft: rebuild group %d: it is not running on host %d: %w", id, h.ID(), ErrClosed)
-	}
-	return wrapError(group.replica.Rebuild(ctx), "rebuild group %d", id)
-}
-
-type stateMachineAdapter struct {
-	StateMachine
-	emitter *watch.Emitter
-}
-
-// Apply implements apply.StateMachine.
-func (a stateMachineAdapter) Apply(position wire.Position, data []byte) any {
-	return a.StateMachine.Apply(Entry{Index: position.Index, Term: position.Term, Data: data, emitter: a.emitter})
-}
-
-// checkExtensions refuses a database without a label or a tag. It would otherwise run as a plain state machine, and get
-// the entries that it already holds again.
-func checkExtensions(machine StateMachine) error {
-	_, hasDatabase := machine.(apply.Database)
-	if _, isPersistent := machine.(PersistentStateMachine); isPersistent || !hasDatabase {
-		return nil
-	}
-	missingMethods := "LoadLabel or StoreLabel"
-	if _, hasLabel := machine.(DatabaseLabeler); hasLabel {
-		missingMethods = "SetHistoryTag or LoadHistoryTag of HistoryTagger"
-	}
-	return fmt.Errorf("GroupConfig.StateMachine, of type %T, has LoadAppliedIndex and SyncState, but lacks %s, "+
-		"which a PersistentStateMachine needs too", machine, missingMethods)
-}
-
-// findExtensions returns the optional interfaces that machine implements.
-func findExtensions(machine StateMachine) (extensions apply.Extensions) {
-	if applier, isApplier := machine.(BatchApplier); isApplier {
-		extensions.BatchApplier = batchAdapter{applier}
-	}
-	if database, isPersistent := machine.(PersistentStateMachine); isPersistent {
-		extensions.Database, extensions.Labeler, extensions.Tagger = database, database, database
-		extensions.Stager, _ = machine.(StagedRestorer)
-		if referencer, isReferencer := machine.(StagedReferencer); isReferencer {
-			extensions.Stager = referenceCommitter{referencer, machine}
-		}
-	}
-	extensions.Hasher, _ = machine.(StateHasher)
-	return extensions
-}
-
-type batchAdapter struct{ applier BatchApplier }
-
-// These compile only while the two Entry types have the same layout.
-var (
-	_ [unsafe.Sizeof(Entry{})]byte           = [unsafe.Sizeof(apply.Entry{})]byte{}
-	_ [unsafe.Offsetof(Entry{}.Data)]byte    = [unsafe.Offsetof(apply.Entry{}.Data)]byte{}
-	_ [unsafe.Offsetof(Entry{}.emitter)]byte = [unsafe.Offsetof(apply.Entry{}.Emitter)]byte{}
-)
-
-// ApplyBatch implements apply.BatchApplier.
-func (a batchAdapter) ApplyBatch(entries []apply.Entry, values []any) error {
-	return a.applier.ApplyBatch(unsafe.Slice((*Entry)(unsafe.Pointer(unsafe.SliceData(entries))), len(entries)), values)
 }

@@ -4,62 +4,9 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
-	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 )
-
-// HostInfo is the part of a host's configuration that monitoring needs.
-type HostInfo struct {
-	ClusterID       string
-	ElectionTimeout time.Duration
-	AppVersion      uint64
-	// Peers is a copy of the address book, with the addresses that the host has been given or has learned.
-	Peers map[HostID]string
-}
-
-// Info returns the host's current settings.
-func (h *Host) Info() HostInfo {
-	info := HostInfo{
-		ClusterID: h.config.ClusterID, ElectionTimeout: h.config.ElectionTimeout, AppVersion: h.config.AppVersion,
-		Peers: make(map[HostID]string),
-	}
-	for id, address := range h.registry.GetAddressBook() {
-		info.Peers[HostID(id)] = address
-	}
-	return info
-}
-
-// HistogramBucketCount is the number of buckets in a [Histogram].
-const HistogramBucketCount = 24
-
-// This fails to compile unless the loop has exactly one more bucket, which has no upper bound.
-var _ [health.HistogramBucketCount - 1]HistogramBucket = Histogram{}.Buckets
-
-// Histogram is a distribution of durations.
-type Histogram struct {
-	Count uint64
-	Sum   time.Duration
-	// Buckets has bounds that double from one microsecond. Longer durations than the last appear only in Count and Sum.
-	Buckets [HistogramBucketCount]HistogramBucket
-}
-
-// HistogramBucket counts all durations below UpperBound, including those of lower buckets.
-type HistogramBucket struct {
-	UpperBound      time.Duration
-	CumulativeCount uint64
-}
-
-func readHistogram(source *health.Histogram) Histogram {
-	histogram := Histogram{Sum: time.Duration(source.SumNanoseconds.Load())}
-	for i := range source.Buckets {
-		histogram.Count += source.Buckets[i].Load()
-		if i < len(histogram.Buckets) {
-			histogram.Buckets[i] = HistogramBucket{UpperBound: time.Microsecond << i, CumulativeCount: histogram.Count}
-		}
-	}
-	return histogram
-}
 
 // Impairment is why a host that runs and answers is a worse choice than its peers. It is empty for a healthy host.
 type Impairment string

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -133,50 +132,4 @@ func (g *Group) Watch(ctx context.Context) iter.Seq[Status] {
 			}
 		}
 	}
-}
-
-// JobState is the phase of a leader job on one host.
-type JobState string
-
-// The states of a job.
-const (
-	// JobIdle says that the replica does not lead.
-	JobIdle = JobState(job.Idle)
-	// JobRunning says that the job, or one of its children, runs in the current term.
-	JobRunning = JobState(job.Running)
-	// JobDone says that the job has returned nil in the current term.
-	JobDone = JobState(job.Done)
-	// JobRestarting says that the job has failed and waits for its backoff.
-	JobRestarting = JobState(job.Restarting)
-	// JobStopping says that the job's context is done and the job has yet to return.
-	JobStopping = JobState(job.Stopping)
-	// JobStuck says that the job has been stopping for three election timeouts.
-	JobStuck = JobState(job.Stuck)
-)
-
-// JobStatus describes a leader job on one host.
-type JobStatus struct {
-	Name  string
-	State JobState
-	// Term and StartedAt are those of the latest run, and zero before the first.
-	Term      uint64
-	StartedAt time.Time
-	// Failures counts the failed runs since [Host.StartGroup]. FailedAt and Err describe the latest.
-	Failures uint64
-	FailedAt time.Time
-	Err      error
-}
-
-// Jobs returns the status of the configured jobs, in order, then of the built-in job and of the children that [Term.Go]
-// supervises by themselves, while those run. It waits for no job.
-func (g *Group) Jobs() []JobStatus {
-	statuses := g.supervisor.ListStatuses()
-	jobs := make([]JobStatus, len(statuses))
-	for i, s := range statuses {
-		jobs[i] = JobStatus{
-			Name: s.Name, State: JobState(s.State), Term: s.Term, StartedAt: s.StartedAt,
-			Failures: s.Failures, FailedAt: s.FailedAt, Err: s.Err,
-		}
-	}
-	return jobs
 }

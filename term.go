@@ -11,19 +11,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Job is background work that runs on a group's leader.
-//
-// Run starts once the replica leads and has applied every entry of earlier terms. Its context is cancelled when the
-// leadership ends, and it never overlaps its own earlier run on that host. If it returns nil, it is done for the term.
-// If it or one of its children fails or panics, it restarts with backoff, and after five failures in a row the host
-// hands the group over to a host on which it has not failed recently, if there is one. A run that has not returned
-// three election timeouts after its cancellation is logged with its stack, and the host avoids leading the group until
-// it does.
-type Job struct {
-	Name string
-	Run  func(ctx context.Context, term *Term) error
-}
-
 // Term is a handle on one term of leadership. Its proposals are appended by this replica while it leads that term, or
 // never: they are not forwarded, and not proposed again. A call made after [Term.Context] is done is [NotLeader].
 type Term struct {

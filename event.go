@@ -2,26 +2,9 @@ package termraft
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/lorimer-scheduling/termraft/internal/watch"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
-
-// EmitEvent tells the watchers of key about a change that this entry makes. Call it only during the entry's Apply or
-// ApplyBatch. Every replica must emit the same events in the same order. They become visible after that call has returned.
-// key and data are copied. It does nothing unless the state machine is a [StateLister] or a [StateIteratorOpener].
-func (e Entry) EmitEvent(key string, data []byte) {
-	if e.emitter != nil {
-		e.emitter.EmitEvent(wire.Position{Index: e.Index, Term: e.Term}, key, data)
-	}
-}
-
-// WithEventRecorder returns a copy of e whose EmitEvent calls record instead. It is for tests that call Apply themselves.
-func (e Entry) WithEventRecorder(record func(key string, data []byte)) Entry {
-	e.emitter = &watch.Emitter{Record: record}
-	return e
-}
 
 // KeySet is one key, or all keys with a prefix. The empty prefix selects every key.
 type KeySet struct {
@@ -84,53 +67,4 @@ type Event struct {
 	// Cursor resumes the watch after this event. It is zero in EventReset and EventState, so a watcher can store that of
 	// every event.
 	Cursor Cursor
-}
-
-// Cursor is a position among a group's events, and is valid on all its replicas. The zero Cursor starts a watch with the state.
-type Cursor struct {
-	// Lineage identifies the group's history, which a restore or a recovery replaces.
-	Lineage uint64
-	// Index and Term are those of an entry.
-	Index, Term uint64
-	// Ordinal is the number of that entry's events up to the cursor, or math.MaxUint32 for all.
-	Ordinal uint32
-}
-
-const cursorFormat = "%x-%d-%d-%d"
-
-// String returns the text of MarshalText.
-func (c Cursor) String() string {
-	return fmt.Sprintf(cursorFormat, c.Lineage, c.Index, c.Term, c.Ordinal)
-}
-
-// MarshalText implements [encoding.TextMarshaler].
-func (c Cursor) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
-
-// UnmarshalText implements [encoding.TextUnmarshaler].
-func (c *Cursor) UnmarshalText(text []byte) error {
-	var parsed Cursor
-	trimmed := strings.TrimSpace(string(text))
-	_, err := fmt.Sscanf(trimmed, cursorFormat, &parsed.Lineage, &parsed.Index, &parsed.Term, &parsed.Ordinal)
-	if err != nil || parsed.String() != trimmed {
-		return fmt.Errorf("termraft: the cursor is %.100q, expected LINEAGE-INDEX-TERM-ORDINAL from Cursor.MarshalText", text)
-	}
-	*c = parsed
-	return nil
-}
-
-// findEventSource returns nil unless machine is watchable.
-func findEventSource(machine StateMachine) *watch.Source {
-	switch machine := machine.(type) {
-	case StateIteratorOpener:
-		return &watch.Source{OpenIterator: func(keys watch.Keys) (watch.Iterator, error) {
-			return machine.OpenStateIterator(KeySet(keys))
-		}}
-	case StateLister:
-		return &watch.Source{ListState: func(keys watch.Keys, add func(string, []byte)) error {
-			return machine.ListState(KeySet(keys), add)
-		}}
-	case interface{ Unwrap() StateMachine }:
-		return findEventSource(machine.Unwrap())
-	}
-	return nil
 }
