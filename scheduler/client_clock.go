@@ -150,8 +150,8 @@ func (c leaseClock) addToCommand(data []byte) []byte {
 // shared one sequence number of a session, so no other one has been or will be applied, and it is safe to send again.
 func isClockRefused(response *remote.Response) bool {
 	code := decodeCode(response.Value)
-	return response.Err == nil && CommandKind(response.Request.Data[0]) == leaseClockPrefix &&
-		(code == CodeStaleLeaseClock || code == CodeMalformed && len(response.Value.Data) == 0)
+	hasClock := CommandKind(response.Request.Data[0]) == leaseClockPrefix
+	return response.Err == nil && (code == CodeStaleLeaseClock || hasClock && code == CodeMalformed && len(response.Value.Data) == 0)
 }
 
 // unsentError is the failure of a request that never left the client. It hides the outcome of its cause, which may be

@@ -1,9 +1,11 @@
 package scheduler
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 )
@@ -13,11 +15,18 @@ func (c *httpCall) proposeLifecycleCommand(appendCommand func(prefix []byte) []b
 	if !c.isUpgradeFinalized {
 		return termraft.ErrUpgradeNotFinalized
 	}
-	prefix, err := c.encodeLeaseClock()
-	if err != nil {
-		return err
+	for startedAt := time.Now(); time.Since(startedAt) < finalizationPollInterval; {
+		prefix, err := c.encodeLeaseClock()
+		if err != nil {
+			return err
+		}
+		// Without a prefix, the refusal says that the lease job has not committed EnablePreconditions yet.
+		if err = c.proposeCommand(appendCommand(prefix)); len(prefix) > 0 || !errors.Is(err, ErrStaleLeaseClock) {
+			return err
+		}
+		c.outcome = ""
 	}
-	return c.proposeCommand(appendCommand(prefix))
+	return fmt.Errorf("%w: the group's leader has not enabled this command within %v", termraft.ErrTimeout, finalizationPollInterval)
 }
 
 func (c *httpCall) submitLimitedTask(limitText string, spec []byte) error {

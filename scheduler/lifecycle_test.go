@@ -172,3 +172,43 @@ func TestLifecycleThroughBothInterfaces(t *testing.T) {
 		t.Errorf("ListTasks has yielded %d tasks, expected %d in ascending order", len(actual), len(expected))
 	}
 }
+
+// The lease job of this cluster has checked for the finalization just before it, and its next check is not due.
+func TestLifecycleCommandSucceedsRightAfterFinalization(t *testing.T) {
+	delayFirstCheck := func(config *termraft.GroupConfig) {
+		state, _ := config.StateMachine.(*StateMachine)
+		runJob := config.Jobs[0].Run
+		config.Jobs[0].Run = func(ctx context.Context, term *termraft.Term) error {
+			waitForWork(ctx, state.leaseJobSignal, 0)
+			return runJob(ctx, term)
+		}
+	}
+	command := AppendSubmitLimitedTask(nil, "t", 1, nil)
+	for name, submitTask := range map[string]func(*testing.T, *testCluster){
+		"Do": func(t *testing.T, cluster *testCluster) {
+			checkError(t, cluster.newClient(ClientConfig{}).proposeCommand(t.Context(), testGroup, command))
+		},
+		"Send": func(t *testing.T, cluster *testCluster) {
+			result := make(chan error, 1)
+			cluster.newClient(ClientConfig{}).Send(Request{Group: testGroup, Command: command}, func(r Response) { result <- r.getError() })
+			checkError(t, <-result)
+		},
+		"HTTP": func(t *testing.T, cluster *testCluster) {
+			waitUntil(t, "the request has no timeout", func() bool {
+				response := callHandler(cluster.services[1].NewHTTPHandler(), "PUT", "1/tasks/t?lease_clock=0&attempt_limit=1", strings.NewReader(""))
+				if response.Code != http.StatusOK && response.Code != http.StatusServiceUnavailable {
+					t.Fatalf("the response is %d %s, expected 200", response.Code, response.Body)
+				}
+				return response.Code == http.StatusOK
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, Options{LeaseDuration: time.Hour, ConfigureGroup: delayFirstCheck})
+			waitUntil(t, "all hosts know the finalization", func() bool {
+				return !slices.ContainsFunc(testHostIDs, func(id termraft.HostID) bool { return !cluster.services[id].host.IsUpgradeFinalized() })
+			})
+			submitTask(t, cluster)
+		})
+	}
+}

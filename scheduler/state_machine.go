@@ -135,7 +135,8 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 	if m.state.clock != previousClock || command.Kind == EnablePreconditions {
 		m.publishLeaseClock()
 	}
-	if !neededClock && m.state.needsClock() {
+	// The sender of a command that is refused before EnablePreconditions repeats it, so the job checks the finalization now.
+	if !neededClock && m.state.needsClock() || code == CodeStaleLeaseClock && !m.state.hasPreconditions {
 		m.leaseJobSignal.notify()
 	}
 	if m.state.hasAssignableTask() {
