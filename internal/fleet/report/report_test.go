@@ -114,7 +114,7 @@ func TestP4IdleGrowth(t *testing.T) {
 		resource string
 		modify   func(after *Sample)
 	}{
-		{"", func(s *Sample) { s.Goroutines, s.HeapBytes, s.DiskBytes = 126, 70<<20, 1<<30 }},
+		{"", func(s *Sample) { s.Goroutines, s.HeapBytes, s.DiskBytes = 126, 40<<20, 1<<30 }},
 		{"", func(s *Sample) { s.Goroutines, s.Leaders = 400, 60 }},
 		{"goroutines", func(s *Sample) { s.Goroutines = 127 }},
 		{"", func(s *Sample) { s.Goroutines, s.Descriptors, s.PlannedSockets = 142, 24, 8 }},
@@ -122,7 +122,10 @@ func TestP4IdleGrowth(t *testing.T) {
 		{"descriptors", func(s *Sample) { s.Descriptors, s.PlannedSockets = 25, 8 }},
 		{"threads", func(s *Sample) { s.Threads = 2000 }},
 		{"descriptors", func(s *Sample) { s.Descriptors = 17 }},
-		{"heap", func(s *Sample) { s.HeapBytes = 80 << 20 }},
+		{"", func(s *Sample) { s.HeapBytes, s.Caches.HeapBytes = 92<<20, 80<<20 }},
+		{"heap", func(s *Sample) { s.HeapBytes = 13 << 20 }},
+		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 17<<20, 128<<20 }},
+		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 41<<20, 8<<30 }},
 	} {
 		m := newMachine(t, 0, 1, time.Second)
 		m.commitWrite(0, 0.1)

@@ -79,14 +79,19 @@ type growthLimit struct {
 
 const growthPercent = 10
 
+const heapName = "heap bytes"
+
+// getLogHeapSlack returns the heap that the log's index and the capacity of the queues may keep after a load. Both grow
+// with the host's traffic, for which the size of its files stands.
+func getLogHeapSlack(after Sample) int64 { return min(after.DiskBytes/32, 28<<20) }
+
 var growthLimits = []growthLimit{
 	// A leader runs jobs and their supervisor. Each end of a connection has a reader and a writer.
 	{"goroutines", func(s Sample) int64 { return s.Goroutines }, 16, 16, 8, 2},
 	// The runtime starts up to one thread for each core, and one for each blocked system call, and never ends them.
 	{"threads", func(s Sample) int64 { return s.Threads }, 16 + int64(runtime.NumCPU()), 16, 0, 0},
 	{"descriptors", func(s Sample) int64 { return s.Descriptors - s.Caches.Descriptors }, 16, 16, 0, 1},
-	// Load fills the log's tail in memory and the buffer pools, which the sample before the load lacks.
-	{"heap bytes", func(s Sample) int64 { return max(0, s.HeapBytes-s.Caches.HeapBytes) }, 64 << 20, 16 << 20, 0, 0},
+	{heapName, func(s Sample) int64 { return max(0, s.HeapBytes-s.Caches.HeapBytes) }, 4 << 20, 16 << 20, 0, 0},
 	// Load adds log segments until recycling begins, so idle samples are not comparable.
 	{"disk bytes", func(s Sample) int64 { return s.DiskBytes }, -1, 128 << 20, 0, 0},
 }
@@ -171,7 +176,11 @@ func (s *summarizer) checkIdleGrowth(host int, samples []Sample, isFinal bool) {
 	s.Before.add(samples[before].getUsage())
 	s.After.add(samples[after].getUsage())
 	for _, limit := range growthLimits {
-		s.checkGrowth(history.RuleIdleGrowth, limit, limit.idleSlack, samples[before], samples[after])
+		slack := limit.idleSlack
+		if limit.name == heapName {
+			slack += getLogHeapSlack(samples[after])
+		}
+		s.checkGrowth(history.RuleIdleGrowth, limit, slack, samples[before], samples[after])
 	}
 }
 

@@ -1,0 +1,17 @@
+# A complete run on 1,000 machines
+
+## The questions
+
+1. **Rehearsal, 25 one-core machines.** Do faults from outside, the deferred check and the collection of every output work with the
+   current code? One machine cannot lose its power or be cut from outside, and 25 is the smallest fleet with one machine in each zone.
+2. **1,000 one-core machines.** Do 3,000 managed hosts keep every promise through the power loss, pause and cut of a rack, with no
+   machine unverified? What is the p99 of all groups, the busiest included, at 60,000 and 600,000 proposals a second? One 32-core machine
+   gives each of 1,000 hosts a thirtieth of a core, so it shows that they form, but neither a latency nor a bound on time.
+
+Both use `scenarios/fleet/machines-1000-rack.json`; the rehearsal has a fortieth of its hosts, groups and load.
+
+## The check for leaks
+
+It allowed 64 MiB on each host, five times the heap of an idle host in that fleet. After 30 s of Lorimer's load a host's live heap had
+grown by 4.5 MiB beside its events, with 240 MB of log, and the log's index was the largest part. Of 120 hosts with a light load and three
+faults, the median grew by 0.2 MiB and the worst by 1.8. So the limit is now 4 MiB plus a 32nd of the host's files, up to 32 MiB in all.
