@@ -14,4 +14,6 @@ Both use `scenarios/fleet/machines-1000-rack.json`; the rehearsal has a fortieth
 
 It allowed 64 MiB on each host, five times the heap of an idle host in that fleet. After 30 s of Lorimer's load a host's live heap had
 grown by 4.5 MiB beside its events, with 240 MB of log, and the log's index was the largest part. Of 120 hosts with a light load and three
-faults, the median grew by 0.2 MiB and the worst by 1.8. So the limit is now 4 MiB plus a 32nd of the host's files, up to 32 MiB in all.
+faults, the median grew by 0.2 MiB and the worst by 1.8. A first limit, 4 MiB plus a 32nd of the host's files, failed
+`stalled-disk.json` and `bursts.json`: after a backlog the queues keep their capacity, and hosts had grown by up to 16 MiB. The limit
+is 4 MiB plus an eighth of the files, up to 32 MiB in all.
