@@ -15,37 +15,19 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
+// The volume holds all states, but not all snapshots beside them.
 func TestConcurrentRestoresOfDatabasesDoNotFillTheVolume(t *testing.T) {
-	checkSpaceDuringRestores(t, 0)
-}
-
-func TestTemporaryFilesOfADatabaseDoNotFillTheVolume(t *testing.T) {
-	knownissue.ExpectFailure(t, "0 bytes are available", func(t *testing.T) { checkSpaceDuringRestores(t, 32<<20) })
-}
-
-// checkSpaceDuringRestores restores databases on a volume that holds all states, but not all snapshots beside them.
-// The restore of one group takes temporaryBytes more until it returns.
-func checkSpaceDuringRestores(t *testing.T, temporaryBytes int64) {
 	const groupCount, stateBytes = 6, 4 << 20
 	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
 		var restoreCount atomic.Int32
-		createFile := func(path string, byteCount int64) {
-			file, err := c.GetDisk(3).Create(path)
-			requireNoError(t, err)
-			requireNoError(t, errors.Join(vfs.ExtendFile(file, 0, byteCount), file.Close()))
-		}
 		startGroups := func(host hostID) {
 			for offset := range groupID(groupCount) {
 				database := &databaseMachine{}
 				database.setHook(stepRestore, func() error {
 					time.Sleep(electionTimeout)
 					defer restoreCount.Add(1)
-					createFile(fmt.Sprint("/table-", offset), stateBytes)
-					if offset == 0 {
-						createFile("/temporary", temporaryBytes)
-						defer func() { requireNoError(t, c.GetDisk(3).Remove("/temporary")) }()
-					}
+					c.createFile(3, fmt.Sprint("/table-", offset), stateBytes)
 					time.Sleep(2 * time.Second) // the host measures its volume meanwhile
 					return nil
 				})
@@ -75,6 +57,32 @@ func checkSpaceDuringRestores(t *testing.T, temporaryBytes int64) {
 			return restoreCount.Load() == groupCount
 		})
 	})
+}
+
+// The restore is the only one, and its file takes exactly the space that the host has left, so that no write can fail.
+func TestTemporaryFilesOfADatabaseDoNotFillTheVolume(t *testing.T) {
+	knownissue.ExpectFailure(t, "0 bytes are available during the restore", func(t *testing.T) {
+		var hasEnded atomic.Bool
+		runDuringRestore(t, 28<<20, func(c *fixture, _ io.Reader) error {
+			defer hasEnded.Store(true)
+			time.Sleep(2 * time.Second) // the host measures its volume meanwhile
+			c.createFile(3, "/temporary", c.GetHost(3).Stats().DiskAvailableBytes)
+			time.Sleep(2 * time.Second)
+			return c.GetDisk(3).Remove("/temporary")
+		}, func(t *testing.T, c *fixture) {
+			c.waitWithin(time.Minute, "the database is restored", func() bool {
+				availableBytes := c.GetHost(3).Stats().DiskAvailableBytes
+				expectTrue(t, availableBytes > 0, "%d bytes are available during the restore", availableBytes)
+				return hasEnded.Load()
+			})
+		})
+	})
+}
+
+func (c *fixture) createFile(host hostID, path string, byteCount int64) {
+	file, err := c.GetDisk(host).Create(path)
+	requireNoError(c.t, err)
+	requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, byteCount), file.Close()))
 }
 
 func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
@@ -222,9 +230,7 @@ func TestSlowRestoreKeepsItsSpace(t *testing.T) {
 
 func TestRetriesOfARestoreDoNotRefillTheVolume(t *testing.T) {
 	runDuringRestore(t, 20<<20, func(c *fixture, _ io.Reader) error {
-		file, err := c.GetDisk(3).Create("/partial")
-		requireNoError(c.t, err)
-		requireNoError(c.t, errors.Join(vfs.ExtendFile(file, 0, 7<<20), file.Close()))
+		c.createFile(3, "/partial", 7<<20)
 		time.Sleep(2 * time.Second) // the host measures its volume meanwhile
 		return errors.Join(syscall.ENOSPC, c.GetDisk(3).Remove("/partial"))
 	}, func(t *testing.T, c *fixture) {
