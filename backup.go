@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/backup"
@@ -80,6 +81,8 @@ type BackupGroup struct {
 	Voters []HostID `json:"voters"`
 	// VoterCount is that of a managed group's [Placement], and zero for any other group.
 	VoterCount int `json:"voter_count,omitempty"`
+	// LeaderZones is the argument of [Host.SetLeaderZones].
+	LeaderZones []string `json:"leader_zones,omitempty"`
 	// Bytes is the size of the snapshot, without the entries that follow it.
 	Bytes uint64 `json:"bytes"`
 	// Stale says that the group may lack entries that were committed before the backup began.
@@ -89,7 +92,7 @@ type BackupGroup struct {
 func describeBackupGroup(source *storage.BackupGroup) BackupGroup {
 	group := BackupGroup{
 		ID: GroupID(source.ID), Index: source.Last.Index, Term: source.Last.Term, Bytes: source.Snapshot.Size,
-		Stale: source.IsStale, VoterCount: source.VoterCount,
+		Stale: source.IsStale, VoterCount: source.VoterCount, LeaderZones: slices.Clone(source.LeaderZones),
 	}
 	for _, voter := range source.Snapshot.Membership.Voters {
 		group.Voters = append(group.Voters, HostID(voter.Host))

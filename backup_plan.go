@@ -104,6 +104,7 @@ func (h *Host) addForgottenGroups(ctx context.Context, groups backupGroups, reco
 		group := host.DescribeBackupGroup(current[0])
 		if len(listForgotten(current)) > 0 {
 			group.VoterCount, group.Hosts, group.IsForgotten = 0, nil, true // the record describes another group
+			group.LeaderZones = nil
 		}
 		if group.IsForgotten || current[0].State == catalog.GroupCreated {
 			groups[GroupID(record.ID)] = &group
@@ -141,6 +142,7 @@ func (h *Host) addSurveyedGroups(ctx context.Context, groups backupGroups, selec
 			if copied.Version >= newestVersions[location.ID] {
 				newestVersions[location.ID] = copied.Version
 				group.VoterCount, group.PinnedAt = location.VoterCount, wire.Position{Index: copied.PinIndex, Term: copied.PinTerm}
+				group.LeaderZones = location.LeaderZones
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package termraft
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -16,6 +17,8 @@ type GroupLocation struct {
 	Others []HostID `json:"others,omitempty"`
 	// VoterCount is that of a managed group's [Placement], and zero for any other group.
 	VoterCount int `json:"voter_count,omitempty"`
+	// LeaderZones is the argument of [Host.SetLeaderZones], in ascending order.
+	LeaderZones []string `json:"leader_zones,omitempty"`
 }
 
 // CreateGroup creates a group, from any host. It waits, for as long as ctx allows, until the hosts of all its voters
@@ -94,7 +97,7 @@ func (h *Host) LocateGroup(ctx context.Context, id GroupID) (GroupLocation, erro
 
 func describeRecord(record *catalog.GroupRecord) GroupLocation {
 	location := describeLocation(GroupID(record.ID), &record.Members)
-	location.VoterCount = record.VoterCount
+	location.VoterCount, location.LeaderZones = record.VoterCount, slices.Clone(record.LeaderZones)
 	return location
 }
 

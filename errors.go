@@ -52,6 +52,7 @@ var (
 	// ErrGroupLost, in [Status].Err, says that the catalog has the group, and that all its members have lost their data.
 	ErrGroupLost = request.ErrGroupLost
 	// ErrHostLost, in [Status].Err, says that this host's data directory was named as lost. It must be emptied to rejoin.
+	// It may hold the only copy of some entries, so first save it with [BackupOptions].AllowStale.
 	ErrHostLost = wire.ErrHostLost
 	// ErrDiverged goes with [ErrHalted]: this replica's [StateHasher] has differed from a majority's. It stays halted,
 	// also after a restart, until [Host.RebuildReplica].

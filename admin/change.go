@@ -43,6 +43,7 @@ const (
 
 	ActionManageGroups     Action = "manage-groups"
 	ActionPinGroups        Action = "pin-groups"
+	ActionSetLeaderZones   Action = "set-leader-zones"
 	ActionConfirmRepair    Action = "confirm-repair"
 	ActionRecommissionHost Action = "recommission-host"
 )
@@ -76,6 +77,7 @@ var parametersByAction = map[Action][]string{
 
 	ActionManageGroups:     {"groups", "voter_count"},
 	ActionPinGroups:        {"groups", "voters"},
+	ActionSetLeaderZones:   {"groups", "zones"},
 	ActionConfirmRepair:    {},
 	ActionRecommissionHost: {"host"},
 }
@@ -89,6 +91,7 @@ type change struct {
 	isAllGroups       bool
 	group             termraft.GroupID
 	placement         termraft.Placement
+	leaderZones       []string
 	host, replacement termraft.HostID
 	lostHosts         []termraft.HostID
 	skippedHosts      []termraft.HostID
@@ -121,7 +124,7 @@ func parseChange(request *http.Request, action Action, extraNames ...string) (*c
 	if slices.Contains(names, "group") {
 		c.group = p.getRequiredGroup()
 	}
-	c.placement = p.getPlacement(action == ActionCreateGroup)
+	c.placement, c.leaderZones = p.getPlacement(action == ActionCreateGroup), p.getZones()
 	if action == ActionReplaceMember {
 		if c.replacement = p.getRequiredHost("replacement"); c.replacement == c.host {
 			p.rejectValue("replacement", "another id than that of parameter host")
@@ -180,7 +183,7 @@ func (h *handler) runChange(ctx context.Context, c *change, result *ChangeResult
 		return h.drainHost(ctx)
 	case ActionUndrain:
 		return h.undrainHost(ctx)
-	case ActionManageGroups, ActionPinGroups:
+	case ActionManageGroups, ActionPinGroups, ActionSetLeaderZones:
 		return h.placeGroups(ctx, c, result)
 	default:
 		return h.changeGroups(ctx, c, result)

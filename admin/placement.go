@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/lorimer-scheduling/termraft"
 )
@@ -44,6 +45,14 @@ func (p *parameters) getPlacement(isRequired bool) (placement termraft.Placement
 	return placement
 }
 
+// getZones reads "zones", which has one zone in each line, because a zone may contain a comma.
+func (p *parameters) getZones() (zones []string) {
+	for line := range strings.Lines(p.getString("zones")) {
+		zones = append(zones, strings.TrimSpace(line))
+	}
+	return zones
+}
+
 // placeGroups changes the placement of groups of the whole cluster, whether they run on this host or not.
 func (h *handler) placeGroups(ctx context.Context, c *change, result *ChangeResult) error {
 	cluster, err := h.host.DescribeCluster(ctx)
@@ -65,6 +74,8 @@ func (h *handler) placeGroups(ctx context.Context, c *change, result *ChangeResu
 	}
 	changeTargets(targets, func(t *target) error {
 		switch {
+		case c.action == ActionSetLeaderZones:
+			return h.host.SetLeaderZones(ctx, t.id, c.leaderZones)
 		case c.placement.VoterCount > 0 || c.placement.Voters != nil:
 			return h.host.SetGroupPlacement(ctx, t.id, c.placement)
 		case c.action == ActionManageGroups:

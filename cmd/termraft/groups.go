@@ -23,7 +23,7 @@ func newGroupsCommand() *cobra.Command {
 		Long:  "Create, place, destroy, locate and list the groups of the cluster, through any one host of --address.",
 	}
 	flags.addTo(command, time.Minute)
-	addSubcommands(command, newManageGroupsCommand(&flags), newPinGroupsCommand(&flags))
+	addSubcommands(command, newManageGroupsCommand(&flags), newPinGroupsCommand(&flags), newPreferZonesCommand(&flags))
 	addSubcommands(command, newCreateGroupCommand(&flags), newDestroyGroupCommand(&flags), &cobra.Command{
 		Use:   "locate GROUP_ID",
 		Short: "Show the hosts of one group",
@@ -175,6 +175,9 @@ func printLocations(output *strings.Builder, locations ...termraft.GroupLocation
 			placement = fmt.Sprintf("managed, voter count %d", location.VoterCount)
 		} else if location.ID == termraft.CatalogGroupID {
 			placement = "managed"
+		}
+		if len(location.LeaderZones) > 0 {
+			placement += ", leader in " + sanitizeText(strings.Join(location.LeaderZones, " or "))
 		}
 		fmt.Fprintf(output, "%s\t%s\t%s\t%s\n", formatGroupID(location.ID),
 			cmp.Or(joinValues(location.Voters, ","), "-"), cmp.Or(joinValues(location.Others, ","), "-"), placement)

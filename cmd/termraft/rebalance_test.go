@@ -96,3 +96,19 @@ func TestFailedChangeOfVotersLeavesTheGroupManaged(t *testing.T) {
 	c.runCommand(3, "failed", "members remove 3 --group 1 --timeout 3s", 1) // hosts 1 and 2 would have no majority
 	c.runCommand(0, "managed, voter count 3", "groups locate 1")
 }
+
+func TestGroupsPreferSetsAndEndsLeaderZones(t *testing.T) {
+	t.Parallel()
+	c := startRunbookCluster(t, 3)
+	c.joinHost(4)
+	for _, flags := range []string{"", "--zone=", "--zone=zone-4 --any-zone"} {
+		c.runCommand(1, "set either --zone", "groups prefer --all-groups "+flags)
+	}
+	c.runCommand(3, `no host has the zone "west"`, "groups prefer --group 1 --zone zone-4 --zone west")
+	c.runCommand(0, "succeeded in 20 groups", "groups prefer --all-groups --zone zone-4")
+	c.runCommand(0, "leader in zone-4", "groups locate 1")
+	c.runCommand(0, "succeeded in group 1", "groups prefer --group 1 --any-zone")
+	if output := c.runCommand(0, "", "groups locate 1"); strings.Contains(string(output), "leader in") {
+		t.Errorf("the preference has not ended: %s", output)
+	}
+}

@@ -61,6 +61,7 @@ type Group struct {
 	Hosts        []wire.HostID
 	Predecessors Predecessors
 	PinnedAt     wire.Position
+	LeaderZones  []string
 	// IsForgotten says that the gatherer's host stores the group, and that any record with its id is that of another group.
 	IsForgotten bool
 }

@@ -141,7 +141,7 @@ func (g *Gatherer) copyGroup(ctx context.Context, group *plannedGroup, writer *s
 		if group.err == nil {
 			g.openCopy(ctx, group)
 			g.waitForFirstCopy(ctx, group)
-			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last, group.PinnedAt)
+			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last, group.PinnedAt, group.LeaderZones)
 			_ = group.answer.Close() // it only ends the stream
 			if group.answer = nil; err == nil {
 				copied.SetVoterCount(group.VoterCount)

@@ -75,7 +75,9 @@ func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omis
 		group := &groups[i]
 		members := describeMembership(group.Snapshot.Membership, false)
 		members.Term = 0 // so that it never supersedes the report of a replica, whose host may have had another backup
-		content.RestoredGroups = append(content.RestoredGroups, report{Group: group.ID, Members: members, VoterCount: group.VoterCount})
+		content.RestoredGroups = append(content.RestoredGroups, report{
+			Group: group.ID, Members: members, VoterCount: group.VoterCount, LeaderZones: group.LeaderZones,
+		})
 		if group.VoterCount > 0 && members.hasHost(host) {
 			content.RestoredVoterCounts[group.ID] = group.VoterCount
 		}

@@ -20,12 +20,14 @@ type catalogDelta struct {
 	Hosts              []HostRecord `json:"hosts,omitempty"`
 	// DestroyedGroups holds the version of each record that names a destroyed lineage.
 	DestroyedGroups map[wire.GroupID]uint64 `json:"destroyed,omitempty"`
+	// HasNewLeaderZones says that the LeaderPreference of some group has changed.
+	HasNewLeaderZones bool `json:"leader_zones,omitempty"`
 }
 
 // catalogDeltaLog is what the host needs, besides its registry and its host records, to tell the catalog delta after the epoch since.
 type catalogDeltaLog struct {
-	since           uint64
-	destroyedGroups map[wire.GroupID]uint64
+	since, leaderZonesEpoch uint64
+	destroyedGroups         map[wire.GroupID]uint64
 }
 
 func (l *catalogDeltaLog) addDestroyedGroup(id wire.GroupID, version uint64) {
@@ -40,6 +42,7 @@ func (a *Agent) logCatalogDelta(q *query, received *answer) {
 	if q.Since == 0 {
 		*log = catalogDeltaLog{since: q.HostsSince, destroyedGroups: map[wire.GroupID]uint64{}}
 	}
+	log.leaderZonesEpoch = received.LeaderZonesEpoch
 	for _, record := range received.Groups {
 		if len(record.DestroyedLineages) > 0 {
 			log.addDestroyedGroup(record.ID, record.Version)
@@ -74,6 +77,7 @@ func (a *Agent) buildCatalogDelta(since uint64) *catalogDelta {
 	n := &catalogDelta{
 		Since: since, Epoch: a.stored.Epoch, MinProtocolVersion: a.stored.MinProtocolVersion,
 		KnownHosts: a.stored.KnownHosts, DestroyedGroups: maps.Clone(c.catalogDeltaLog.destroyedGroups),
+		HasNewLeaderZones: c.catalogDeltaLog.leaderZonesEpoch > since,
 	}
 	maps.DeleteFunc(n.DestroyedGroups, func(_ wire.GroupID, version uint64) bool { return version <= since })
 	for _, record := range c.hosts {
@@ -91,7 +95,7 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 	if n.Epoch != 0 && n.Epoch <= a.stored.Epoch {
 		return
 	}
-	concernsHost := slices.ContainsFunc(n.Hosts, func(record HostRecord) bool { return record.ID == a.self })
+	concernsHost := n.HasNewLeaderZones || slices.ContainsFunc(n.Hosts, func(record HostRecord) bool { return record.ID == a.self })
 	for id := range n.DestroyedGroups {
 		concernsHost = concernsHost || a.replicas.byID[id] != nil
 	}

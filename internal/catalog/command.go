@@ -59,6 +59,8 @@ type report struct {
 	IsOmitted bool `json:"omitted,omitempty"`
 	// VoterCount becomes that of a group that the catalog lacks. Only a restored cluster sets it, which is finalized.
 	VoterCount int `json:"voter_count,omitempty"`
+	// LeaderZones is from a backup too.
+	LeaderZones []string `json:"leader_zones,omitempty"`
 }
 
 // registration says that the host has reported all its stored replicas.
@@ -82,6 +84,7 @@ const (
 	actionPlace           actionKind = "place"
 	actionConfirmRepair   actionKind = "confirm_repair"
 	actionRecommission    actionKind = "recommission"
+	actionSetLeaderZones  actionKind = "set_leader_zones"
 
 	// These are the decisions of the placement job.
 	actionSetAvailability actionKind = "set_availability"
@@ -110,6 +113,7 @@ type action struct {
 	VoterCount   int                    `json:"voter_count,omitempty"`
 	Availability placement.Availability `json:"availability,omitempty"`
 	Move         placement.Move         `json:"move,omitzero"`
+	LeaderZones  []string               `json:"leader_zones,omitempty"`
 }
 
 // encodeJSON encodes one of this package's types. They hold only integers, strings and collections, so it cannot fail.

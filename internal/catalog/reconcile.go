@@ -234,6 +234,7 @@ var errGroupDestroyed = errors.New("the group was destroyed; " +
 func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	summary, record := facts.summary, facts.record
 	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed, IsHostLost: a.isDeclaredLost}
+	hint.PreferredLeaders = record.PreferredLeaders
 	// A host that is waiting to be added must not be told that it is no member.
 	needsHosts := summary.Latest == nil || summary.IsLeaderOverdue || summary.Retention != wire.RetainNone
 	if record.State == GroupCreated && !facts.isWaitingToJoin() && needsHosts {

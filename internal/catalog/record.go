@@ -111,6 +111,7 @@ type GroupRecord struct {
 	// MinTerm is the least first term of a requested group. A request leaves Term alone, which orders the reports.
 	MinTerm uint64 `json:"min_term,omitempty"`
 	GroupPlacement
+	LeaderPreference
 	// Replicas holds the ids of the initial voters until a replica reports a committed entry.
 	Replicas []wire.ReplicaID `json:"replicas,omitempty"`
 	GroupRestore

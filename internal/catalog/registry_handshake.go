@@ -124,7 +124,8 @@ func describeDecommission(host wire.HostID) error {
 }
 
 func describeDeclaredLoss(host wire.HostID) error {
-	return fmt.Errorf("host %d was %w; empty its data directory to let it rejoin", host, wire.ErrHostLost)
+	return fmt.Errorf("host %d was %w; it may have the only copy of its entries, so save them with backup --allow-stale "+
+		"(BackupOptions.AllowStale) before you empty its data directory to let it rejoin", host, wire.ErrHostLost)
 }
 
 func (r *Registry) setIncarnation(incarnation uint64) {

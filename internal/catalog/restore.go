@@ -28,6 +28,8 @@ type RestoreRequest struct {
 	Voters []wire.HostID // ascending
 	// VoterCount makes the group managed, unless it is zero.
 	VoterCount int
+	// LeaderZones is dropped unless protocol version 6 is finalized.
+	LeaderZones []string
 	// MinTerm is the least first term of a new record. That of an interrupted restore need only exceed UsedTerm.
 	MinTerm, UsedTerm uint64
 	// SkippedHosts is that of Agent.CreateGroup.
@@ -52,6 +54,9 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 			call.action.Host = a.self
 			call.action.VoterCount = request.VoterCount
 			call.action.MinTerm = request.MinTerm
+			if a.registry.IsProtocol6Finalized() {
+				call.action.LeaderZones = request.LeaderZones
+			}
 		}
 	}
 	return call

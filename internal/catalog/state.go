@@ -51,6 +51,8 @@ type stateContent struct {
 	// Version counts the commands, and Epoch is its value at the last change that concerns all hosts.
 	Version uint64 `json:"version"`
 	Epoch   uint64 `json:"epoch"`
+	// LeaderZonesEpoch is the last Epoch that has changed a LeaderPreference.
+	LeaderZonesEpoch uint64 `json:"leader_zones_epoch,omitempty"`
 	// IsCollectingHostReports says that a host which may store unknown groups has not reported, so that no group may be created.
 	IsCollectingHostReports bool `json:"filling"`
 	// RoundVersion is the Version at which the hosts last had to report again.
@@ -96,6 +98,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	}
 	for i := range c.Reports {
 		s.applyReport(c.Host, &c.Reports[i])
+		s.adoptRestoredLeaderZones(&c.Reports[i])
 	}
 	if c.Registration != nil {
 		s.applyRegistration(c.Host, c.Registration)
@@ -146,6 +149,8 @@ func (s *State) applyAction(c *command, a *action) {
 		}
 	case actionPlace:
 		s.placeGroup(a)
+	case actionSetLeaderZones:
+		s.applyLeaderZones(a)
 	case actionConfirmRepair:
 		s.confirmRepair(a.Since)
 	case actionRecommission:

@@ -20,6 +20,7 @@ func (s *State) getGroup(id wire.GroupID) GroupRecord {
 func (s *State) putGroup(record GroupRecord) {
 	previous := s.getGroup(record.ID)
 	record.Version = s.Version
+	record.PreferredLeaders = s.listPreferredLeaders(&record)
 	s.decodedGroups[record.ID] = &record
 	delete(s.encodedGroups, record.ID)
 	s.indexGroup(&record)
@@ -136,6 +137,7 @@ func (s *State) requestGroup(a *action) {
 	record.RequestedVoters = a.Voters
 	record.RequestID = a.RequestID
 	record.VoterCount = a.VoterCount
+	record.LeaderZones = a.LeaderZones
 	record.RestoringHost = a.Host
 	if previous.State != GroupPending || record.RestoringHost != 0 {
 		// Terms are fencing tokens, so they must exceed those of the earlier group, which the catalog does not follow.
@@ -226,6 +228,7 @@ func (r *GroupRecord) recordFormerOthers(previous *Members) {
 func (r *GroupRecord) dropRequest() {
 	r.RequestID = 0
 	r.VoterCount = 0
+	r.LeaderZones = nil
 }
 
 func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report) bool {

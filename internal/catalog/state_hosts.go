@@ -27,7 +27,11 @@ func (s *State) putHost(id wire.HostID, record HostRecord) {
 		s.Epoch = s.Version
 		s.broadcastVersion = s.Version
 	}
+	hasNewZone := record.Zone != s.Hosts[id].Zone
 	s.storeHost(id, record)
+	if hasNewZone {
+		s.followZoneChange(id)
+	}
 }
 
 func (s *State) storeHost(id wire.HostID, record HostRecord) {

@@ -34,6 +34,7 @@ type query struct {
 type answer struct {
 	Version                 uint64         `json:"version"`
 	Epoch                   uint64         `json:"epoch"`
+	LeaderZonesEpoch        uint64         `json:"leader_zones_epoch,omitempty"`
 	IsCollectingHostReports bool           `json:"filling,omitempty"`
 	MinProtocolVersion      uint64         `json:"min_protocol,omitempty"`
 	KnownHosts              hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
@@ -60,6 +61,7 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	a := &answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
+	a.LeaderZonesEpoch = s.LeaderZonesEpoch
 	addGroups := func(ids iter.Seq[wire.GroupID], since uint64) {
 		for id := range ids {
 			if record := s.findRecord(id, since+1); record != nil {
@@ -176,7 +178,7 @@ func (s *State) filterNewReports(reports []report) []report {
 	defer s.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(reports), func(reported report) bool {
 		record := s.getGroup(reported.Group)
-		addsPlacement := reported.VoterCount > 0 && record.VoterCount == 0
+		addsPlacement := reported.VoterCount > 0 && record.VoterCount == 0 || reported.addsLeaderZones(&record)
 		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index && !addsPlacement
 	})
 }

@@ -45,6 +45,7 @@ func DescribeBackupGroup(record *catalog.GroupRecord) backup.Group {
 	return backup.Group{
 		ListedGroup: storage.ListedGroup{ID: record.ID, VoterCount: record.VoterCount}, PinnedAt: record.PinnedAt,
 		Hosts: record.ListHosts(), Predecessors: backup.Predecessors{IsKnown: true, Lineages: record.DestroyedLineages},
+		LeaderZones: record.LeaderZones,
 	}
 }
 

@@ -116,7 +116,8 @@ func (h *Host) RestoreGroup(
 		records, err = h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
 			return agent.RestoreGroup(catalog.RestoreRequest{
 				Group: staged.ID, Voters: slices.Sorted(slices.Values(voters)), SkippedHosts: skippedHosts,
-				VoterCount: staged.VoterCount, MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
+				VoterCount: staged.VoterCount, LeaderZones: staged.LeaderZones,
+				MinTerm: minTerm, UsedTerm: max(staged.SourceTerm, usedTerm),
 			})
 		})
 	}

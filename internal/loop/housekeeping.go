@@ -96,6 +96,7 @@ func (l *Loop) maintainReplica(r *replica) {
 	r.raft.MaintainHeadroom()
 	l.updateFaults(r)
 	l.updateWeight(r)
+	l.yieldToPreferredLeader(r)
 	r.calls.ResolveAttempts()
 	l.dispatchApply(r)
 	r.calls.MaintainWindow()

@@ -114,11 +114,22 @@ func (l *Loop) rebalance() {
 		return
 	}
 	for _, r := range l.listLeadersByWeight() {
-		hasFreeSlot := !l.hasManyGroups() || l.windows[handoverWindow].usedCount < l.getWindowSize(handoverWindow)
-		if plan.HasBudget() && hasFreeSlot && r.raft.OfferLeadership(plan.Take) {
+		if plan.HasBudget() && l.hasFreeHandoverSlot() && r.raft.OfferLeadership(plan.Take) {
 			l.takeSlot(handoverWindow, r)
 			l.markDirty(r)
 		}
+	}
+}
+
+func (l *Loop) hasFreeHandoverSlot() bool {
+	return !l.hasManyGroups() || l.windows[handoverWindow].usedCount < l.getWindowSize(handoverWindow)
+}
+
+// yieldToPreferredLeader is part of the housekeeping of r, which the sweep also gives a sleeping leader.
+func (l *Loop) yieldToPreferredLeader(r *replica) {
+	if r.raft.IsLeader() && l.hasFreeHandoverSlot() && r.raft.YieldToPreferredLeader() {
+		l.takeSlot(handoverWindow, r)
+		l.markDirty(r)
 	}
 }
 

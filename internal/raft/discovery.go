@@ -8,9 +8,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Hint is what the catalog says about a group. It only chooses whom a leaderless replica asks; their logs decide.
+// Hint is what the catalog says about a group.
 type Hint struct {
+	// Hosts only chooses whom a leaderless replica asks; their logs decide.
 	Hosts []wire.HostID
+	// PreferredLeaders lists the voters in the zones that an operator has chosen for the leader.
+	PreferredLeaders []wire.HostID
 	// Exists says that the group has been created, and IsDestroyed that it has been destroyed.
 	Exists, IsDestroyed bool
 	// IsSuperseded says that the id belongs to a group with another lineage.
@@ -43,6 +46,9 @@ var errHostLost = fmt.Errorf("this host was %w; it may have the only copy of its
 
 // SetHint replaces the hint of a running replica.
 func (r *Replica) SetHint(hint Hint) {
+	if r.leadership != nil && !slices.Equal(hint.PreferredLeaders, r.discovery.hint.PreferredLeaders) {
+		r.leadership.pinned = false // the later request wins
+	}
 	r.discovery.hint = hint
 	r.discovery.emptyHosts = nil
 	if hint.IsHostLost {

@@ -125,6 +125,9 @@ func (r *Replica) isOutrankedBy(link *Link) bool {
 	if link.Priority != r.environment.Priority {
 		return link.Priority > r.environment.Priority
 	}
+	if isPreferred := r.isPreferredLeader(link.Host); isPreferred != r.isPreferredLeader(r.environment.Host) {
+		return isPreferred
+	}
 	seed := mixBits(uint64(r.group)) + r.state.Term
 	return mixBits(mixBits(seed)+uint64(link.Host)) < mixBits(mixBits(seed)+uint64(r.environment.Host))
 }

@@ -95,22 +95,35 @@ func (r *Replica) awaitsBetterSuccessor(successor *follower) bool {
 
 // OfferLeadership starts a transfer to the best follower if accept returns true for the group's weight and that host's
 // load, and reports whether it did. It offers no leadership that a caller chose, that is recent, or that awaits a
-// member.
+// member. A preferred leader offers it only to another one.
 func (r *Replica) OfferLeadership(accept func(weight, recipientLoad int) bool) bool {
-	e := r.environment
-	l := r.leadership
-	if l == nil || l.pinned || l.transfer.deadline != 0 || r.weight == 0 ||
-		e.Now-l.startedAt < minLeadershipAge.ToDuration(e.ElectionTimeout) || slices.ContainsFunc(l.followers, r.isReturnAwaited) {
+	if !r.canOfferLeadership() || r.weight == 0 || slices.ContainsFunc(r.leadership.followers, r.isReturnAwaited) {
 		return false
 	}
-	successor := r.selectSuccessor()
-	// A host that has just been paused may not have lowered its own priority yet.
-	if successor == nil || successor.level != policy.LevelEligible || successor.link.Priority != wire.PriorityNormal ||
-		successor.link.WasBrokenSince(e.Now-e.ElectionTimeout) || !accept(r.weight, successor.link.Load) {
+	successor := r.selectHealthySuccessor()
+	if successor == nil || r.isPreferredLeader(r.environment.Host) && !r.isPreferredLeader(successor.link.Host) ||
+		!accept(r.weight, successor.link.Load) {
 		return false
 	}
 	r.transferTo(successor)
 	return true
+}
+
+// canOfferLeadership reports whether the replica has a leadership that no caller chose, and that is not recent.
+func (r *Replica) canOfferLeadership() bool {
+	e, l := r.environment, r.leadership
+	return l != nil && !l.pinned && l.transfer.deadline == 0 && e.Now-l.startedAt >= minLeadershipAge.ToDuration(e.ElectionTimeout)
+}
+
+// selectHealthySuccessor returns the result of selectSuccessor if that is worth a transfer which nothing forces, or nil.
+func (r *Replica) selectHealthySuccessor() *follower {
+	e, successor := r.environment, r.selectSuccessor()
+	// A host that has just been paused may not have lowered its own priority yet.
+	if successor == nil || successor.level != policy.LevelEligible || successor.link.Priority != wire.PriorityNormal ||
+		successor.link.WasBrokenSince(e.Now-e.ElectionTimeout) {
+		return nil
+	}
+	return successor
 }
 
 func (r *Replica) transferTo(successor *follower) {
@@ -251,7 +264,7 @@ func (r *Replica) mayBecomeEligible(f *follower) bool {
 		slices.Contains(r.membership.Voters, wire.Member{Host: f.link.Host, Replica: f.replica})
 }
 
-// selectSuccessor returns the caught-up voter whose host has the highest priority and then the least load, or nil.
+// selectSuccessor returns the caught-up voter whose host has the highest priority, is preferred, and has the least load, or nil.
 // A late voter is chosen last, because a transfer to a failed host holds proposals until that is suspected.
 // A deferred voter is chosen only if there is no other.
 func (r *Replica) selectSuccessor() *follower { return r.selectSuccessorAmong(r.isCaughtUp) }
@@ -269,10 +282,13 @@ func (r *Replica) selectSuccessorAmong(isCandidate func(*follower) bool) (best *
 }
 
 // successorRank orders the followers lexicographically, the best first.
-type successorRank [5]int
+type successorRank [6]int
 
 func (r *Replica) rankSuccessor(f *follower) successorRank {
-	rank := successorRank{0: int(f.level), 2: -int(f.link.Priority), 4: f.link.Load}
+	rank := successorRank{0: int(f.level), 2: -int(f.link.Priority), 5: f.link.Load}
+	if !r.isPreferredLeader(f.link.Host) {
+		rank[4] = 1
+	}
 	switch {
 	case !r.isLate(f):
 	case r.environment.Priority == wire.PrioritySlow: // healthy followers look late too, so their priority comes first

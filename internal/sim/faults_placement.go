@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
@@ -14,6 +15,7 @@ const managedSeedInterval = 6
 var placementFaultKinds = []faultKind{
 	{name: "new placement", inject: injectPlacement},
 	{name: "long outage", inject: injectLongOutage},
+	{name: "leader zones", inject: injectLeaderZones},
 	{name: "zone outage", inject: func(h *host, duration time.Duration) {
 		for _, other := range h.world.hosts {
 			if other.getZone() == h.getZone() && h.getZone() != "" {
@@ -79,6 +81,13 @@ func injectPlacement(h *host, duration time.Duration) {
 		func(a *catalog.Agent) *catalog.Call { return a.PlaceGroup(id, nil, 0) },
 		func(a *catalog.Agent) *catalog.Call { return a.ManageGroup(id) },
 	), func() { pins.placementCount, pins.placementEndedAt = pins.placementCount-1, w.now })
+}
+
+// injectLeaderZones makes a group prefer the zone of a random host, or none if that host has none.
+func injectLeaderZones(h *host, duration time.Duration) {
+	w := h.world
+	id, zones := pick(w.random, w.groups...).id, strings.Fields(pick(w.random, w.hosts...).getZone())
+	h.callAgentOnce("SetLeaderZones", duration, func(a *catalog.Agent) *catalog.Call { return a.SetLeaderZones(id, zones) })
 }
 
 // injectLongOutage keeps h away for about as long as the catalog needs to take it for dead.

@@ -22,8 +22,10 @@ func (w *BackupWriter) RecordFailure(cause error) {
 
 // CopyGroup adds group id from source, which is a backup that begins with that group and does not end before minLast. If
 // source fails, the part that has been written is discarded, and the group can be copied again unless GetError is set.
-// pinnedAt is that of the record from which the group's ListedGroup was made.
-func (w *BackupWriter) CopyGroup(source io.Reader, id wire.GroupID, minLast, pinnedAt wire.Position) (BackupGroup, error) {
+// pinnedAt and leaderZones are those of the record from which the group's ListedGroup was made.
+func (w *BackupWriter) CopyGroup(
+	source io.Reader, id wire.GroupID, minLast, pinnedAt wire.Position, leaderZones []string,
+) (BackupGroup, error) {
 	group, reader, err := readFirstGroup(source)
 	if err != nil {
 		return BackupGroup{}, err
@@ -33,6 +35,7 @@ func (w *BackupWriter) CopyGroup(source io.Reader, id wire.GroupID, minLast, pin
 			group.ID, group.Last, id, minLast)
 	}
 	group.IsPinned = group.Snapshot.Membership.PinnedAt.IsNewerThan(pinnedAt)
+	group.LeaderZones = leaderZones
 	w.writeGroupRecord(*group)
 	err = reader.ReadContent(group, dataWriter{w}, func(entries []wire.Entry) { _ = w.writeEntries(entries) }) // sets w.err
 	switch {

@@ -1,6 +1,10 @@
 package storage
 
-import "github.com/lorimer-scheduling/termraft/internal/wire"
+import (
+	"strings"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
 
 // A header with a tagged field makes the backup one of backupVersion.
 func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
@@ -12,4 +16,8 @@ func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
 // A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.
 func (g *BackupGroup) visitFields(c *wire.FieldCodec) {
 	c.VisitBool(wire.Required(1), &g.IsPinned)
+	zones := []byte(strings.Join(g.LeaderZones, "\n")) // a zone has no control character
+	if c.VisitBytes(wire.Ignorable(2), &zones); len(zones) > 0 {
+		g.LeaderZones = strings.Split(string(zones), "\n")
+	}
 }

@@ -91,6 +91,8 @@ type BackupGroup struct {
 	VoterCount int
 	// IsPinned says that Snapshot has a manual change of which the catalog had not heard when the groups were listed.
 	IsPinned bool
+	// LeaderZones is that of the group's record in the catalog.
+	LeaderZones []string
 }
 
 // SetVoterCount takes the VoterCount of the group's ListedGroup.

@@ -60,7 +60,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 		c.waitForVoters(c.hostIDs...)
 		c.expectNoAnswers(2, 1)
 		c.expectCommands(3, 2, "first")
-		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(2).Groups), "[{1 [1 2 3] [] 0} {2 [3] [] 0} {3 [1] [] 0}]")
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(2).Groups), "[{1 [1 2 3] [] 0 []} {2 [3] [] 0 []} {3 [1] [] 0 []}]")
 		c.waitForLocation(2, termraft.CatalogGroupID, c.hostIDs...)
 	})
 }

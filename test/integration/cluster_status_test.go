@@ -52,7 +52,7 @@ func TestDescribeClusterShowsTheCurrentConfigurationOfEachHost(t *testing.T) {
 			for _, host := range []hostID{1, 6, 6} {
 				status := c.describeCluster(host)
 				expectEqual(c.T, "PartialReason", status.PartialReason, "")
-				expectEqual(c.T, "groups", fmt.Sprint(status.Groups), "[{1 [4 5 6] [] 0} {2 [1 2 3] [] 0}]")
+				expectEqual(c.T, "groups", fmt.Sprint(status.Groups), "[{1 [4 5 6] [] 0 []} {2 [1 2 3] [] 0 []}]")
 				expectEqual(c.T, "voter count of the catalog", len(status.Catalog.Voters), 5)
 				expectTrue(c.T, reflect.DeepEqual(status.Hosts[5], expected), "host 6 is %.200v", status.Hosts[5])
 				clear(status.Hosts[5].Metadata) // the result is a copy
@@ -72,7 +72,7 @@ func TestDescribeClusterIsPartialWithoutTheCatalog(t *testing.T) {
 		for range 2 {
 			status = c.describeCluster(6)
 			expectTrue(c.T, strings.Contains(status.PartialReason, "no majority of hosts [1 2 3 4 5]"), "%+v", status)
-			expectEqual(c.T, "groups", fmt.Sprint(status.Groups), "[{1 [4 5 6] [] 0}]")
+			expectEqual(c.T, "groups", fmt.Sprint(status.Groups), "[{1 [4 5 6] [] 0 []}]")
 			expectEqual(c.T, "host count", len(status.Hosts), 6)
 			startedAt := time.Now()
 			_, err := c.hosts[6].LocateGroup(c.Context(), 2)

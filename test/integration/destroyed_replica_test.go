@@ -99,7 +99,7 @@ func TestRebuiltCatalogKeepsDestroyedIDsBeforeTheUpgradeIsFinalized(t *testing.T
 		c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), lostHosts...))
 		c.startHosts(lostHosts...)
 		time.Sleep(recoveryBound)
-		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(1).Groups), "[{1 [1 2 3] [] 0} {3 [1] [] 0}]")
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(1).Groups), "[{1 [1 2 3] [] 0 []} {3 [1] [] 0 []}]")
 		c.commitCommand(1, 3, "first")
 	})
 }
@@ -114,7 +114,7 @@ func TestRebuildWithoutACopyKeepsADestroyedIDDestroyed(t *testing.T) {
 		c.startHosts(6)
 		c.checkError(c.hosts[6].RebuildCatalog(c.newContext(), lostHosts...))
 		time.Sleep(recoveryBound)
-		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(6).Groups), "[{1 [6] [] 0}]")
+		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(6).Groups), "[{1 [6] [] 0 []}]")
 		c.takeBackup(6, termraft.BackupOptions{})
 		c.createGroup(6, 2, 6)
 	})

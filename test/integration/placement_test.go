@@ -83,7 +83,7 @@ func TestDecommissionHostMovesEveryKindOfReplica(t *testing.T) {
 			c.expectHostState(1, 2, termraft.HostDecommissioned)
 			c.stopHosts(2)
 			c.waitForPlacement()
-			expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(1).Groups[:2]), "[{1 [1 3 5] [] 0} {2 [4 5 6] [3] 0}]")
+			expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(1).Groups[:2]), "[{1 [1 3 5] [] 0 []} {2 [4 5 6] [3] 0 []}]")
 			c.expectIntactGroups()
 		})
 	})
