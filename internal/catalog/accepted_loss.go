@@ -80,7 +80,7 @@ func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
 func (a *Agent) startRecreation(r *replica, create *action) *Call {
 	former := r.record.beginGeneration(GroupDestroyed)
 	former.DestroyedLineages = []uint64{r.record.Lineage}
-	return a.startCall(&Call{formerGroup: &formerGroupCheck{}, handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{formerGroup: &formerGroupCheck{isUnattended: true}, handleAnswer: func(call *Call, _ *answer) {
 		previous := getErrorText(call.Err)
 		if call.action != nil {
 			call.finish(nil)

@@ -93,6 +93,8 @@ type formerGroupCheck struct {
 	voters []wire.HostID
 	// skippedHosts are asked, but not awaited. One that is a known voter of the previous group still counts as running it.
 	skippedHosts []wire.HostID
+	// isUnattended makes the call wait for a silent majority instead of failing, because no caller would repeat it.
+	isUnattended bool
 
 	request     formerGroupRequest
 	survey      survey
@@ -140,7 +142,8 @@ func (a *Agent) advanceFormerGroupCheck(call *Call, record *GroupRecord) (hasPas
 	}
 	if c.answers == nil || !slices.Equal(c.request.Lineages, record.DestroyedLineages) {
 		*c = formerGroupCheck{
-			voters: c.voters, skippedHosts: c.skippedHosts, request: *record.buildFormerGroupRequest(),
+			voters: c.voters, skippedHosts: c.skippedHosts, isUnattended: c.isUnattended,
+			request: *record.buildFormerGroupRequest(),
 			answers: map[wire.HostID]*formerGroupAnswer{}, namedVoters: slices.Clone(record.FormerVoters),
 		}
 	}
@@ -184,7 +187,7 @@ func (a *Agent) surveyFormerGroup(c *formerGroupCheck, recordedVoters []wire.Hos
 	asked := sortHosts(slices.Concat(silent, withLog, slices.Concat(voterSets...)))
 	a.advanceSurvey(&c.survey, asked, surveyRequest{FormerGroup: &c.request})
 	for _, former := range voterSets {
-		if err = a.checkFormerVoters(former, slices.Concat(informed, withLog)); err != nil {
+		if err = a.checkFormerVoters(former, slices.Concat(informed, withLog)); err != nil && !c.isUnattended {
 			return a.hasWaitedSince(c.survey.startedAt, 1), err
 		}
 	}

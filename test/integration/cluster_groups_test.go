@@ -254,6 +254,28 @@ func TestLostGroupStartsEmptyWithHigherTerms(t *testing.T) {
 	})
 }
 
+func TestAcceptDataLossOutlastsTheSilenceOfTheOtherVoters(t *testing.T) {
+	voters := listHosts(6, 8)
+	runDeployment(t, 8, placement{1: voters}, func(c *directoryCluster) {
+		c.wipeHosts(voters...)
+		c.startHosts(voters...)
+		c.expectNoAnswers(1, voters...)
+		c.stopHosts(voters...)
+		c.checkError(termraft.AcceptDataLossFS(c.disks[7], c.getDataDir(7)))
+		c.startHosts(7)
+		time.Sleep(5 * electionTimeout) // host 7 gets the group's record
+		c.partitionHosts(listHosts(1, 5), voters)
+		c.startHosts(6, 8)
+		time.Sleep(5 * electionTimeout) // it finds the group lost, and waits for the catalog
+		c.stopHosts(6, 8)
+		c.network.HealAll()
+		time.Sleep(10 * electionTimeout)
+		c.startHosts(6, 8)
+		c.waitForVoters(voters...)
+		c.commitCommand(6, 1, "new")
+	})
+}
+
 func TestAcceptDataLossKeepsAGroupOfWhichAMemberMayHaveData(t *testing.T) {
 	runDeployment(t, 8, placement{1: {6, 7, 8}}, func(c *directoryCluster) {
 		c.stopHosts(8)
