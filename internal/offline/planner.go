@@ -79,8 +79,14 @@ type groupPlan struct {
 // promotesEntriesOf reports whether the plan promotes a log that makes that of replica redundant. A former member that
 // kept such a log could not join the new lineage. The catalog replaces its own replicas.
 func (p *groupPlan) promotesEntriesOf(replica *Replica) bool {
-	return len(p.candidates) > 0 && !p.hasQuorum && p.source.Lineage == replica.Lineage && !p.source.DatabaseLost &&
-		replica.Group != wire.CatalogGroup && p.source.coversPosition(replica.Last)
+	if len(p.candidates) == 0 || p.hasQuorum || p.source.DatabaseLost || replica.Group == wire.CatalogGroup {
+		return false
+	}
+	if p.source.Lineage == replica.Lineage {
+		return p.source.coversPosition(replica.Last)
+	}
+	// The promotion replaces RecoveredAfter, which is the only evidence that an earlier recovery has kept those entries.
+	return wire.IsRecoveredLineage(p.source.Lineage, replica.Lineage) && wire.IsCoveredByRecovery(replica.Last, p.source.RecoveredAfter)
 }
 
 // hasServed reports whether the group continues without a promotion, of this recovery or of one that has yet to serve.

@@ -41,6 +41,14 @@ The first 10,000 runs of `TestRecoverySeeds` showed five defects. A seed replays
 | 485, 524 | Only the leader answered, so a former member that knew only followers kept its log for ever |
 | 2414 | A repeated recovery took a source that had campaigned for one that had served, and deleted the retained log. Only a running host now decides that |
 
+Two more appeared once in several thousand seeds:
+
+- **A former member kept its log for ever after two recoveries.** The second one passed over a replica of an earlier lineage, and replaced the
+  `RecoveredAfter` that covered it. Across a term jump the new position proves nothing. Storing a list of all positions would change the format.
+  Instead the planner uses the source's old position while it still exists, and lets that log last until the group serves.
+- **A power loss during `recover` dropped writes that a killed process had not synced,** which the report had counted. `recover` refuses, and asks for
+  new reports. That is correct, so the simulated operator now inspects again, but only if the host had no power loss before its report.
+
 ## A survivor deleted its log before it had the recovered one
 
 On real processes, wiping the source 150 ms after its first answer left two of six groups without a copy.

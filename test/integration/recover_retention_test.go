@@ -59,8 +59,9 @@ func TestRepeatedRecoveryKeepsARetainedLog(t *testing.T) {
 	})
 }
 
-// Host 1 has left the group before host 2, the source, joined it.
-func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
+// runWithRetainedFormerMember runs test once hosts 1 and 2 of three are recovered. Host 1 has left group 1 before host 2,
+// the source, joined it.
+func runWithRetainedFormerMember(t *testing.T, test func(c *directoryCluster)) {
 	runRecoveryTest(t, 3, 1, func(c *directoryCluster) {
 		for _, host := range []hostID{2, 1} {
 			c.checkError(c.getGroup(3, 1).RemoveMember(c.newContext(), host))
@@ -74,10 +75,41 @@ func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
 		reports := c.inspectHosts(1, 2)
 		c.expectRecovery(1, reports, []hostID{3}, 0, 1)
 		c.expectRecovery(2, reports, []hostID{3}, 1, 0)
-		c.startHosts(1, 2, 3)
+		test(c)
+	})
+}
+
+func (c *directoryCluster) expectReleaseOfRetainedLog() {
+	c.startHosts(1, 2, 3)
+	time.Sleep(4 * recoveryBound)
+	c.stopHosts(1)
+	expectEqual(c.T, "last index", c.inspectReplica(1, 1).Last.Index, 0)
+}
+
+func TestFormerMemberReleasesItsRetainedLogThroughAFollower(t *testing.T) {
+	runWithRetainedFormerMember(t, (*directoryCluster).expectReleaseOfRetainedLog)
+}
+
+// Host 1 knows only host 3 as a member, and does not run with it until the second recovery. That one continues from a term
+// after the jump of the first.
+func TestFormerMemberReleasesItsRetainedLogAfterTwoRecoveries(t *testing.T) {
+	runWithRetainedFormerMember(t, func(c *directoryCluster) {
+		c.startHosts(1, 2)
 		time.Sleep(4 * recoveryBound)
 		c.stopHosts(1)
-		expectEqual(c.T, "last index", c.inspectReplica(1, 1).Last.Index, 0)
+		c.startHosts(3)
+		time.Sleep(4 * recoveryBound)
+		c.waitForCommands(3, 1, "first")
+		c.wipeHosts(3)
+		c.stopHosts(2)
+		reports := c.inspectHosts(1, 2)
+		for _, host := range []hostID{1, 2} {
+			_, err := c.recoverWith(host, termraft.RecoveryOptions{LostHosts: []hostID{3}, Reports: reports})
+			c.checkError(err)
+		}
+		expectEqual(c.T, "Retained", c.inspectReplica(1, 1).Retained, true)
+		c.expectReleaseOfRetainedLog()
+		c.waitForCommands(2, 1, "first")
 	})
 }
 
