@@ -25,6 +25,8 @@ type disk struct {
 	// that instant; the process then fails every operation until the simulator ends it.
 	crashCountdown int
 	crashImage     *vfs.Memory
+	// hasLostPower says that the latest crash has left no unsynced write.
+	hasLostPower bool
 
 	errorRate                           float64
 	errorUntil, stalledUntil, fullUntil time.Duration
@@ -56,7 +58,7 @@ func (d *disk) crash(w *world, isPowerLoss bool) {
 	if d.crashImage != nil {
 		d.memory = d.crashImage
 	}
-	d.crashImage, d.crashCountdown = nil, 0
+	d.crashImage, d.crashCountdown, d.hasLostPower = nil, 0, isPowerLoss
 	d.tail.frames = nil // the next start seals them
 	if isPowerLoss {
 		d.memory.Crash(w.random)

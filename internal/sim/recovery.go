@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"path/filepath"
@@ -78,21 +79,33 @@ func (w *world) recoverHosts(survivors, lostHosts []*host, usedTerm uint64) {
 	if w.drawChance(0.4) {
 		pick(w.random, survivors...).removeSnapshotFile()
 	}
-	for _, h := range survivors {
-		options.Reports = append(options.Reports, h.inspectDirectory())
-	}
-	w.log("operator: recover without hosts %v", options.LostHosts)
-	for range 2 { // the second round accepts the loss of the groups that the first has refused
-		var refused []wire.GroupID
-		for _, h := range survivors {
-			refused = append(refused, h.recoverDirectory(options)...)
-		}
-		options.AcceptLoss = refused
+	for !w.recoverDirectories(survivors, options) {
+		w.count("outdated report")
 	}
 	for _, h := range survivors {
 		h.isOffline = false
 		w.schedule(w.drawDuration(2*w.settings.electionTimeout), h.start)
 	}
+}
+
+// recoverDirectories inspects and recovers the survivors. It returns false if they must be inspected again.
+func (w *world) recoverDirectories(survivors []*host, options offline.RecoveryOptions) (isComplete bool) {
+	for _, h := range survivors {
+		options.Reports = append(options.Reports, h.inspectDirectory())
+	}
+	w.log("operator: recover without hosts %v", options.LostHosts)
+	for range 2 { // the second round accepts the loss of the groups that the first has refused
+		var allRefused []wire.GroupID
+		for _, h := range survivors {
+			refused, isReportOutdated := h.recoverDirectory(options)
+			if isReportOutdated {
+				return false
+			}
+			allRefused = append(allRefused, refused...)
+		}
+		options.AcceptLoss = allRefused
+	}
+	return true
 }
 
 func (h *host) removeSnapshotFile() {
@@ -122,24 +135,28 @@ func (h *host) inspectDirectory() offline.Report {
 	return inspection.Report
 }
 
-// recoverDirectory runs the recovery of h, again after a power loss in it, and returns the refused groups.
-func (h *host) recoverDirectory(options offline.RecoveryOptions) (refused []wire.GroupID) {
+// recoverDirectory runs the recovery of h, again after a power loss in it, and returns the refused groups. That power loss
+// outdates the report of h if it drops writes that the killed process had not synced.
+func (h *host) recoverDirectory(options offline.RecoveryOptions) (refused []wire.GroupID, isReportOutdated bool) {
 	w := h.world
-	planRecovery := func() *offline.Plan {
-		options.Log = h.getLogOptions()
-		plan, err := offline.PlanRecovery(options)
-		h.requireNoError("plan the recovery", err)
-		return plan
-	}
-	plan := planRecovery()
+	options.Log = h.getLogOptions()
+	plan, err := offline.PlanRecovery(options)
+	h.requireNoError("plan the recovery", err)
 	if w.drawChance(0.3) {
 		h.disk.crashCountdown = 1 + w.random.IntN(60)
 	}
-	err := plan.Execute()
+	err = plan.Execute()
 	if h.disk.crashImage != nil {
 		w.count("interrupted recovery")
+		mayLoseWrites := !h.disk.hasLostPower
 		h.crash(true)
-		err = planRecovery().Execute()
+		h.disk.crashCountdown, options.Log = 0, h.getLogOptions()
+		plan, err = offline.PlanRecovery(options)
+		if mayLoseWrites && strings.Contains(fmt.Sprint(err), "inspect all survivors again") {
+			return nil, true
+		}
+		h.requireNoError("plan the recovery", err)
+		err = plan.Execute()
 	}
 	h.disk.crashCountdown = 0
 	h.requireNoError("recover", err)
@@ -149,7 +166,7 @@ func (h *host) recoverDirectory(options offline.RecoveryOptions) (refused []wire
 			refused = append(refused, plan.Directory.Replicas[i].Group)
 		}
 	}
-	return refused
+	return refused, false
 }
 
 // replaceLostHosts starts the hosts on empty disks. Before that, they may run on their old ones beside the recovered groups.
