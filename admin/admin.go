@@ -2,7 +2,7 @@
 //
 //	mux.Handle("/admin/", http.StripPrefix("/admin", admin.NewHandler(host, admin.Options{})))
 //
-// The endpoints are listed in docs/observability.md.
+// The endpoints are listed in docs/admin-api.md.
 package admin
 
 import (

@@ -115,7 +115,7 @@ func (m *clusterModel) listRecoverySteps(groups []*clusterGroup, missingHosts []
 	}
 	if slices.ContainsFunc(groups, m.hasUnusableReplica) {
 		steps = append(steps, "Some voters are on reachable hosts, but are not running or have lost their data. "+
-			"The table of groups names them. Start those replicas, or see \"Lost majority\" in docs/operations.md.")
+			"The table of groups names them. Start those replicas, or see \"Lost majority\" in docs/recovery.md.")
 	}
 	if len(missingHosts) == 0 {
 		return steps
@@ -128,7 +128,7 @@ func (m *clusterModel) listRecoverySteps(groups []*clusterGroup, missingHosts []
 		"If the missing hosts are running, they are cut off from this one, and may still be serving. "+
 			"Look at their own pages, and repair the network, the addresses or the certificates. Do not recover.",
 		fmt.Sprintf("Only if their disks are lost for good: stop the surviving hosts, and follow \"Lost majority\" in "+
-			"docs/operations.md. `termraft recover --data-dir DIRECTORY --lost %s` prints its plan and changes nothing. "+
+			"docs/recovery.md. `termraft recover --data-dir DIRECTORY --lost %s` prints its plan and changes nothing. "+
 			"A recovery loses the entries that only the missing hosts had.", lostHosts))
 	if slices.ContainsFunc(groups, func(g *clusterGroup) bool { return len(g.replicas) == 0 }) {
 		steps = append(steps, "A group without any surviving replica needs a backup: see \"Lost group\" there.")

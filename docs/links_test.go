@@ -51,11 +51,13 @@ func TestRelativeLinksResolve(t *testing.T) {
 	}
 }
 
-func TestReadmeListsEveryPage(t *testing.T) {
-	links := readPage(t, "../README.md").Links
-	for _, path := range findFiles(t, "*.md", "internals/*.md") {
-		if !slices.Contains(links, "docs/"+path) {
-			t.Errorf("README.md has no link to docs/%s", path)
+func TestEveryPageIsListed(t *testing.T) {
+	for index, pattern := range map[string]string{"README.md": "*.md", "DEVELOPERS.md": "internals/*.md"} {
+		links := readPage(t, "../"+index).Links
+		for _, path := range findFiles(t, pattern) {
+			if !slices.Contains(links, "docs/"+path) {
+				t.Errorf("%s has no link to docs/%s", index, path)
+			}
 		}
 	}
 }

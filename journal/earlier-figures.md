@@ -1,8 +1,8 @@
 # Figures that the manual used to publish
 
 The manual had accumulated tables from many commits and machines, which a reader took for today's product. They were not measured
-again after protocol version 5, so they moved here unchanged. [faults.md](../docs/faults.md) keeps the targets, and a summary that
-says which release it is from. "Target met" refers to those targets.
+again after protocol version 5, so they moved here unchanged. "Target met" refers to the targets of
+[the later measurement](#faults-and-many-clients-at-commit-1fe5cd6).
 
 ## Degraded networks
 
@@ -240,3 +240,107 @@ clients. Every request committed. Clients repeat the calls that reach a replica 
 
 `go test ./internal/placement -bench MakePlan` plans for 10,000 hosts and 100,000 groups of five voters. On one core of a busy
 AMD EPYC machine, that takes 0.2 s for a settled cluster, and 0.5 to 1.1 s with 17,882 to 500,000 moves.
+
+## Faults and many clients at commit 1fe5cd6
+
+### Method
+
+```sh
+scenarios/measure-targets.sh    # one run of every row, in about 8 minutes
+```
+
+All figures are from commit 1fe5cd6, on one otherwise idle 32-core AMD EPYC VM with one disk. **A cell has the median of three runs,
+and the worst in parentheses.** A target is met only if every run met it. Every run passed [the fleet tool's](../docs/internals/fleet.md) promise checker.
+
+- Five host processes on loopback have two pinned cores each, with fsync on, 300 groups of five and an ET of 1 s.
+- The load is 60,000 proposals of 128 bytes a second, which never wait for replies. It follows *zipf* 0.99: the group of rank k gets a
+  share proportional to 1/k^0.99, so the busiest gets about 16%.
+- The hosts propose in-process, unless a row says *clients*. Those are separate processes that use [package remote](../docs/remote.md).
+- The script shortens most files of `scenarios/` to 10 to 20 s. It drops no fault, and shortens none but the continuous step-downs.
+  It touches the VM's memory first, so that the hypervisor's page faults do not count as latency.
+- The VM waited much more for its hypervisor's CPUs in the first run, which has the worst calm p99.
+
+### Without faults
+
+| Scenario | Result | Target | Met |
+|---|---|---|---|
+| `speed/embedded`, the *calm* reference | p99 3.9 (5.9) ms; gap 15 (15) ms; 59 (59) MiB resident on a host; 6.2 (6.3) cores for all five | 100 MiB | Yes |
+| `lorimer`: clients | p99 3.3 (6.3) ms; gap 12 (13) ms; 54 (55) MiB; 6.3 (6.4) cores | p99 8 ms; 100 MiB | Yes |
+| `speed/reads`: also nine linearizable reads for each write, on all replicas | p99 12.7 (13.5) ms for reads and 12.1 (12.7) ms for writes; none failed | Reads about as fast as writes | Yes |
+| `speed/overload`: 600,000/s, then 2,400,000/s for 5 s, then 60,000/s | 537 (488) thousand/s commit in those 5 s; gap 501 (666) ms | 90% of the peak rate | **No:** 89.5% (81%) of 600,000/s, and the peak may be higher |
+| | 838 (867) MiB resident on a host | 2.5 times `MaxPendingBytes`: 640 MiB | **No** |
+| | 53 (54) thousand calls end `Unknown`, and 8.4 of 15.9 million requests never commit. In the run's last 2 s, p99 is 5.7 (8.6) ms | | |
+
+### Faults and changes of hosts
+
+These are files in `scenarios/faults/`. A ratio to the calm p99 is taken within one run.
+
+| Scenario | What the cluster does | Result | Target | Met |
+|---|---|---|---|---|
+| `step-down`: 30 groups change leader three times a second | The leader hands over behind its last append. A call that provably was not committed is proposed again to the successor | p99 4.6 (6.2) ms; gap 16 (17) ms; no call failed | No failed call; p99 twice the calm one, or 20 ms | Yes |
+| `step-down-all`: all 300 do | The same | p99 7.4 (8.8) ms; gap 19 (81) ms; no call failed | The same | Yes |
+| `kill`: SIGKILL of a host | A refused connection starts the elections at once | Gap 39 (44) ms; p99 5.0 (5.9) ms | Gap 100 ms | Yes |
+| `pause`: SIGSTOP of a host for 5 s | Elections start once a majority [suspects](../docs/internals/architecture.md#failure-detection-and-the-choice-of-leaders) the leader | On the other hosts: gap 78 (80) ms; p99 8.0 (12.5) ms. With the paused host's calls: gap 299 (300) ms; p99 4.7 s | Gap 150 ms | On the other hosts only |
+| `rolling-restart` | `Close` hands over every leadership, and lets calls finish | Gap 52 (53) ms; p99 4.2 (5.4) ms; no call failed | No `Unknown`; gap 50 ms; p99 three times the calm one | Gap: **no,** in two runs. The others: yes |
+| `slow-disk`: one host's syncs take 50 ms more | The leader commits on its followers' copies, and hands over | Gap 17 (24) ms; p99 5.7 (6.2) ms, and 4.9 (5.0) ms in the last 2 s | Gap 300 ms; afterwards p99 twice the calm one | Yes |
+| `stalled-disk`: they hang for 5 s | The same | Gap 64 (74) ms; p99 14.5 (15) ms, and 4.1 (4.4) ms in the last 2 s | The same | Yes |
+| `wipe`: a host returns with an empty disk, and one group holds 1 GiB | The host pulls snapshots, a few at a time, and its replicas are promoted as they catch up | All vote after 4.3 (4.5) s; p99 9.0 (11.3) ms; gap 74 (79) ms | 20 s; p99 five times the calm one | Yes |
+| `power-loss` of all hosts for 2 s; clients | Replicas campaign as soon as they start | Every group commits 418 (427) ms after the restart; gap 2.4 s, with the outage | 2 s after the restart | Yes |
+| `add-hosts`: five hosts grow to nine, for 40 s; clients | The cluster [moves replicas](../docs/placement.md) to the new hosts | Balanced in 25.6 (25.6) s; p99 4.6 (4.9) ms, against 3.4 (3.8) ms before; gap 38 (48) ms | 60 s; no failed request; p99 three times the one before | Yes |
+
+Every request committed, except up to 47 in `kill` and 40 in `wipe`, where the load dies with its host. Some calls had to be
+repeated. In the worst run, 460 ended `Unknown` and 430 `NotLeader` in `pause`, and 1,022 and 78,220 in `stalled-disk`. In
+`power-loss`, 1,988 got no reply, and in `add-hosts`, 251 ended `NotLeader`.
+
+### Degraded networks
+
+A host that is much slower than its peers, in its links, its disk, its `Apply` or for lack of CPU time, logs the measurement and hands over its groups within about 2 s. It
+gets them back 3 s after it recovers, or up to a minute later if it keeps relapsing. `DisableLeaderBalancing` turns that off, and
+a leader chosen with `TransferLeadership` stays.
+
+If two hosts cannot reach each other, other hosts relay their connections. A broken link never replaces a leader that has a majority.
+
+The scenarios in `scenarios/networks/` last 14 s, with faults for 10 s. Their target p99 is 25 ms. Every request committed; `Unknown`
+counts the calls that had to be repeated for that reason.
+
+| Scenario | p99, ms | Gap, ms | `Unknown` | Target gap, ms | Both met |
+|---|---|---|---|---|---|
+| `lossy-and-flapping`: one host has 10% loss and 20 ms of delay, and another is cut off for 0.4 of every 1.1 s; ET 0.5 s; clients | 15 (20) | 138 (167) | 674 (1,081) | 300 | Yes |
+| `two-lossy-hosts`: two have 5% loss and 15 ms of delay; clients | 22 (23) | 158 (187) | 656 (707) | 300 | Yes |
+| `broken-link-embedded`: two hosts cannot reach each other | 4.5 (4.7) | 157 (158) | 0 | 300 | Yes |
+| `short-pauses`: one host stops for 0.7 of every 2 s; clients | 3.7 (3.9) | 81 (87) | 0 | 150 | Yes |
+
+The results vary with the machine: on an 8-core VM, [an earlier build](connections.md) missed the p99 target of the second.
+
+### Many clients
+
+In `scenarios/workers/`, 20,000 workers with a client each connect at once, and send 60,000 requests a second to five two-core hosts.
+The figures are from commit 1fe5cd6 on a 32-core AMD EPYC VM, by the same method: the median of three runs,
+and the worst in parentheses. The start has *settled* after its last second with a p99 above 100 ms.
+
+| Scenario | The start | p99 afterwards, ms | Largest resident set of a host, MiB | p99 at most 10 ms | At most 150 MiB |
+|---|---|---|---|---|---|
+| `calm`, 15 s: the full load follows 3 s after the connections | Settled in 1 s; p99 0.9 s in the first 3 s | 6.1 (6.9) | 83 (86) | Met | Met |
+| `faults`, 41 s: full load from the start, a SIGKILL, a rolling restart | Settled in 2 s; p99 0.8 s in the first 20 s | 63 (70) in the second of the kill; 11.9 (12.9) over the restart | 153 (159) | **Missed** | **Missed** |
+| `tls`, 20 s: full load from the start | Settled in 8 s; p99 4.7 (4.9) s in the first 12 s | 6.2 (6.3) | 174 (193) | Met | **Missed** |
+
+20,000 TLS clients that each send one proposal at once to three one-core hosts are all served in 10.1 to 11.4 s, with 1.03 connections each
+(three runs on an AMD EPYC VM). `Server.GetQueuedHandshakeCount` is the gauge of such a backlog.
+
+The p99 target is applied to the time after the start. The target that no request fails was met in every run, and no live worker's lease expired.
+
+## Many groups at commit 905bba5
+
+After finalization, idle groups [sleep](../docs/internals/architecture.md#sleeping-groups), and take turns at elections, rejoins and handovers. These are
+single runs of three hosts that share four cores with their load, on tmpfs. Every group has three voters and three jobs, and 300 groups get
+10,000 proposals a second.
+
+| | Groups | Result |
+|---|--:|---|
+| Creation with listed voters | 100,000 | 15 s |
+| An idle host | 100,000 | 0.02 cores and 2.4 GiB |
+| SIGKILL of a host | 100,000 | A call waits up to 0.37 s. All idle groups have a leader after 4.6 s |
+| A host returns with an empty disk | 60,000 | A call on the others waits up to 0.35 s. The host is ready after 28 s |
+| `Drain`; a restart of one host, until it is ready | 30,000 | 0.9 s; 6.6 s |
+
+The time to create managed groups grows with the square of their number: 30,000 take 33 s on five hosts.

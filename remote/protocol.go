@@ -10,7 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// The protocol is described in docs/remote.md.
+// The protocol is described in docs/internals/client-protocol.md.
 const (
 	// protocolMagic starts a connection and names the protocol version. No HTTP request starts with it.
 	protocolMagic    = "\x00TRSCHD1"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs each scenario of docs/faults.md and docs/remote.md once, in about 8 minutes, and prints one short line for each.
+# Runs the scenarios for calm load, faults and many clients once, in about 8 minutes, and prints one short line for each.
 # It needs jq and 32 free cores, and briefly takes nine tenths of the free memory. The reports go to fleet-output/.
 #
 # A line has the p99 and the longest commit gap, and then the figures of that scenario's target. Times are in milliseconds.

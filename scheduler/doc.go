@@ -5,5 +5,5 @@
 //
 // [StateMachine] is the replicated state, and [Command] its input. [Service] runs groups on a host, and serves them
 // over HTTP ([Service.NewHTTPHandler]) and over a pipelined binary protocol ([Server]), whose client is [Client].
-// docs/scheduler.md describes the semantics, the limits and both protocols.
+// docs/scheduler.md describes the semantics, the limits and the HTTP API.
 package scheduler

@@ -22,7 +22,7 @@ func TestOnlyRenewalsAllowASecondCopy(t *testing.T) {
 	}
 }
 
-// The frames are those of docs/scheduler.md, as a client in another language builds them.
+// The frames are those of docs/internals/client-protocol.md, as a client in another language builds them.
 func TestDocumentedFramesAreServed(t *testing.T) {
 	t.Parallel()
 	_, address := startSingleHost(t)

@@ -26,8 +26,8 @@ import (
 
 var machineNames = []string{"alpha", "beta", "gamma", "delta", "epsilon"}
 
-// manualScenarios lists steps that follow the first start. A step is a heading of docs/operations.md, "$ COMMAND", or a
-// bound of the interval whose writes the manual allows to be lost.
+// manualScenarios lists steps that follow the first start. A step is a heading of docs/operations.md or
+// docs/recovery.md, "$ COMMAND", or a bound of the interval whose writes the manual allows to be lost.
 var manualScenarios = map[string][]string{
 	"certificates": {
 		"Renew certificates", "Replace the authority", "Rolling upgrade", "Finalize an upgrade", "Replace a host",
@@ -86,11 +86,13 @@ const (
 
 func TestOperationsManualLosesNoAcknowledgedTask(t *testing.T) {
 	t.Parallel()
-	page, err := markdown.ReadPage("../../docs/operations.md")
-	require.NoError(t, err)
 	runbooks := map[string]string{}
-	for _, block := range page.Blocks {
-		runbooks[block.Heading] += block.Code
+	for _, path := range []string{"../../docs/operations.md", "../../docs/recovery.md"} {
+		page, err := markdown.ReadPage(path)
+		require.NoError(t, err)
+		for _, block := range page.Blocks {
+			runbooks[block.Heading] += block.Code
+		}
 	}
 	coveredSteps := []string{"Set up a cluster", "First start"}
 	for name, steps := range manualScenarios {
@@ -135,6 +137,8 @@ func runManualScenario(t *testing.T, runbooks map[string]string, steps []string)
 			lossStart = len(load.getAcknowledged())
 		case isCommand:
 			shell.runScript(command)
+		case runbooks[step] == "":
+			t.Fatalf("the manual has no runbook %q", step)
 		default:
 			shell.runScript(runbooks[step])
 		}

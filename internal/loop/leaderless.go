@@ -28,7 +28,7 @@ var leaderlessErrors = [...]error{
 		"which was recovered or created again without this host; this replica may have the only copy of its entries, " +
 		"so save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin"),
 	raft.LeaderlessLostGroup: fmt.Errorf("%w; mount their volumes; only if those are lost for good, restore a backup or follow "+
-		"\"Lost group\" in docs/operations.md", request.ErrGroupLost),
+		"\"Lost group\" in docs/recovery.md", request.ErrGroupLost),
 	raft.LeaderlessHaltedVoters: errors.New("the group has no majority without its halted voters, " +
 		"whose status gives the cause; save their data, " +
 		"and recover the group from the hosts whose data you choose to keep"),

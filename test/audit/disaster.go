@@ -18,7 +18,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/test/audit/internal/record"
 )
 
-// disasterScenario follows the runbooks of docs/operations.md that begin a new log, under load and between faults.
+// disasterScenario follows the runbooks of docs/recovery.md that begin a new log, under load and between faults.
 type disasterScenario struct {
 	*cluster
 	random *rand.Rand

@@ -1,4 +1,4 @@
-# Local equivalents of the commands in docs/operations.md. A machine is the directory $MACHINE_ROOT/NAME, and
+# Local equivalents of the commands in the runbooks of docs/. A machine is the directory $MACHINE_ROOT/NAME, and
 # $ADDRESS_SCRIPT is a sed script that maps each NAME:PORT to a loopback address.
 
 run_termraft() { # PREFIX ARGUMENT...: PREFIX is "command" or "exec"
