@@ -217,11 +217,16 @@ func (c *Client) FinishAttempt(ctx context.Context, group termraft.GroupID, task
 }
 
 // FinishTask is FinishAttempt for the oldest unfinished attempt that any read of this client has returned. If they
-// have returned none, among their last 65,536 assignments, it finishes the current attempt.
+// have returned none, among their last 65,536 assignments, it finishes the current attempt. After a refusal, it names the next
+// attempt once GetTask or GetWorker has returned that, so a worker that only watches needs FinishAttempt for it.
 //
 // Deprecated: Use [Client.FinishAttempt], which also protects a worker that learns its tasks in another way.
 func (c *Client) FinishTask(ctx context.Context, group termraft.GroupID, task, worker string) error {
-	return c.proposeCommand(ctx, group, AppendFinishTask(nil, task, worker))
+	err := c.proposeCommand(ctx, group, AppendFinishTask(nil, task, worker))
+	if errors.Is(err, ErrTaskNotAssigned) {
+		return c.assignments.describeRefusal(assignmentKey{group, task, worker}, err)
+	}
+	return err
 }
 
 // GetWorker is a linearizable read of a worker and its assigned tasks.

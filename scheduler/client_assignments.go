@@ -1,7 +1,10 @@
 package scheduler
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -16,12 +19,10 @@ type assignmentKey struct {
 }
 
 type assignment struct {
-	attempt uint64
-	// isEnded says that a finish of attempt was applied or refused.
-	isEnded bool
-	// laterCount counts the unfinished attempts that were read after attempt, of which lastAttempt is the last. The others
-	// have been superseded as attempt has, so their finishes name attempt, and are refused too.
-	laterCount  uint32
+	// attempts holds those that were read and have not ended, oldest first. It is never empty: the first one stays after its end,
+	// with isEnded set, until the next read shows a later one, because the caller may repeat its finish.
+	attempts    []uint64
+	isEnded     bool
 	lastAttempt uint64
 }
 
@@ -64,7 +65,7 @@ func (c *assignmentCache) recordReply(request *Request, sentCommand []byte, repl
 	key, command, isFinish := decodeFinish(request.Group, sentCommand)
 	if request.Operation == OperationPropose && isFinish && (command.HasAttempt || command.Kind == FailTask) {
 		if err := reply.Code.Err(); err == nil || errors.Is(err, ErrTaskNotAssigned) || errors.Is(err, ErrTaskNotFound) {
-			c.recordEnd(key, command.Attempt)
+			c.recordEnd(key, command.Attempt, bytes.Equal(sentCommand, request.Command))
 		}
 	}
 }
@@ -74,35 +75,49 @@ func (c *assignmentCache) recordRead(key assignmentKey, attempt uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	known, isKnown := c.findAssignment(key)
-	if !isKnown {
-		known = assignment{attempt: attempt, lastAttempt: attempt}
-	} else if attempt != known.lastAttempt {
-		known.lastAttempt = attempt
-		known.laterCount++
+	if !isKnown || attempt != known.lastAttempt {
+		known.attempts, known.lastAttempt = append(known.attempts, attempt), attempt
 	}
-	if known.isEnded && known.laterCount > 0 {
-		known.isEnded = false
-		if known.laterCount--; known.laterCount == 0 {
-			known.attempt = attempt
-		}
+	if known.isEnded && len(known.attempts) > 1 {
+		known.attempts, known.isEnded = known.attempts[1:], false
 	}
 	c.storeAssignment(key, known)
 }
 
-func (c *assignmentCache) recordEnd(key assignmentKey, attempt uint64) {
+// recordEnd follows a finish or a failure of attempt that was applied or refused. isNamed says that its caller has named attempt,
+// so that a repetition does too.
+func (c *assignmentCache) recordEnd(key assignmentKey, attempt uint64, isNamed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if known, isKnown := c.findAssignment(key); isKnown && known.attempt == attempt {
+	known, _ := c.findAssignment(key)
+	switch index := slices.Index(known.attempts, attempt); {
+	case index < 0:
+		return
+	case isNamed && len(known.attempts) > 1:
+		known.attempts, known.isEnded = slices.Delete(known.attempts, index, index+1), known.isEnded && index > 0
+	case index == 0:
 		known.isEnded = true
-		c.storeAssignment(key, known)
 	}
+	c.storeAssignment(key, known)
 }
 
 func (c *assignmentCache) findAttempt(key assignmentKey) (attempt uint64, isKnown bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	known, isKnown := c.findAssignment(key)
-	return known.attempt, isKnown
+	if known, isKnown := c.findAssignment(key); isKnown {
+		return known.attempts[0], true
+	}
+	return 0, false
+}
+
+// describeRefusal adds the way to finish a later attempt to err, the refusal of a finish that has named none.
+func (c *assignmentCache) describeRefusal(key assignmentKey, err error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if known, _ := c.findAssignment(key); len(known.attempts) > 1 {
+		return fmt.Errorf("%w: the finish was taken for attempt %d; call FinishAttempt if it is for attempt %d", err, known.attempts[0], known.lastAttempt)
+	}
+	return err
 }
 
 func (c *assignmentCache) findAssignment(key assignmentKey) (known assignment, isKnown bool) {

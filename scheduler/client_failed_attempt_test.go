@@ -2,7 +2,9 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"strings"
 	"testing"
 	"time"
 )
@@ -33,5 +35,36 @@ func TestFinishTaskEndsTheAttemptAfterAFailedOne(t *testing.T) {
 		if err := client.FinishTask(ctx, testGroup, "a", "w"); err != nil {
 			t.Errorf("call %d of FinishTask has the error %v, expected it to finish attempt %d", callIndex, err, second.Attempt)
 		}
+	}
+}
+
+// A watch can yield the next attempt before the reply to the failure of the previous one arrives.
+func TestFinishTaskSkipsTheAttemptsThatTheCallerHasEndedByName(t *testing.T) {
+	key := assignmentKey{testGroup, "a", "w"}
+	for _, failedAttempts := range [][]uint64{{10, 20}, {20, 10}} {
+		var cache assignmentCache
+		for _, attempt := range []uint64{10, 20, 30} {
+			cache.recordRead(key, attempt)
+		}
+		for _, attempt := range failedAttempts {
+			command := AppendFailAttempt(nil, "a", "w", attempt)
+			cache.recordReply(&Request{Group: testGroup, Command: command}, command, &Reply{Code: CodeOK})
+		}
+		if attempt, _ := cache.findAttempt(key); attempt != 30 {
+			t.Errorf("after the failures of %v, a finish names attempt %d, expected 30", failedAttempts, attempt)
+		}
+	}
+}
+
+func TestRefusedFinishTaskNamesTheLaterAttempt(t *testing.T) {
+	cluster := startTestCluster(t, Options{LeaseDuration: time.Hour})
+	client, ctx := cluster.newClient(ClientConfig{}), t.Context()
+	waitUntil(t, "attempts are enabled", cluster.getShard(1).State.hasPreconditions)
+	client.assignments.recordRead(assignmentKey{testGroup, "task", "w"}, 1)
+	checkError(t, client.RegisterWorker(ctx, testGroup, "w", 1))
+	checkError(t, client.SubmitTask(ctx, testGroup, "task", nil))
+	waitForReadState(t, client, TaskAssigned)
+	if err := client.FinishTask(ctx, testGroup, "task", "w"); !errors.Is(err, ErrTaskNotAssigned) || !strings.Contains(err.Error(), "call FinishAttempt") {
+		t.Errorf("the error is %v, expected ErrTaskNotAssigned with the advice to call FinishAttempt", err)
 	}
 }
