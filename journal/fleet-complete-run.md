@@ -4,6 +4,8 @@
 
 1. **Rehearsal, 25 one-core machines.** Do faults from outside, the deferred check and the collection of every output work with the
    current code? One machine cannot lose its power or be cut from outside, and 25 is the smallest fleet with one machine in each zone.
+   The same machines also show whether the paced frames cost a one-core machine more than the previous release does, above all
+   with one group at 6,000 proposals a second. That would decide the large run before it starts.
 2. **1,000 one-core machines.** Do 3,000 managed hosts keep every promise through the power loss, pause and cut of a rack, with no
    machine unverified? What is the p99 of all groups, the busiest included, at 60,000 and 600,000 proposals a second? One 32-core machine
    gives each of 1,000 hosts a thirtieth of a core, so it shows that they form, but neither a latency nor a bound on time.
@@ -16,4 +18,4 @@ It allowed 64 MiB on each host, five times the heap of an idle host in that flee
 grown by 4.5 MiB beside its events, with 240 MB of log, and the log's index was the largest part. Of 120 hosts with a light load and three
 faults, the median grew by 0.2 MiB and the worst by 1.8. A first limit, 4 MiB plus a 32nd of the host's files, failed
 `stalled-disk.json` and `bursts.json`: after a backlog the queues keep their capacity, and hosts had grown by up to 16 MiB. The limit
-is 4 MiB plus an eighth of the files, up to 32 MiB in all.
+is 4 MiB plus an eighth of the files, up to 48 MiB in all; `overload.json` leaves 32 MiB, and `tenfold.json` 45.

@@ -125,7 +125,7 @@ func TestP4IdleGrowth(t *testing.T) {
 		{"", func(s *Sample) { s.HeapBytes, s.Caches.HeapBytes = 92<<20, 80<<20 }},
 		{"heap", func(s *Sample) { s.HeapBytes = 13 << 20 }},
 		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 17<<20, 32<<20 }},
-		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 41<<20, 8<<30 }},
+		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 57<<20, 8<<30 }},
 	} {
 		m := newMachine(t, 0, 1, time.Second)
 		m.commitWrite(0, 0.1)

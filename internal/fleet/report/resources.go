@@ -83,7 +83,7 @@ const heapName = "heap bytes"
 
 // getLogHeapSlack returns the heap that the log's index and the capacity of the queues may keep after a load. Both grow
 // with the host's traffic, for which the size of its files stands.
-func getLogHeapSlack(after Sample) int64 { return min(after.DiskBytes/8, 28<<20) }
+func getLogHeapSlack(after Sample) int64 { return min(after.DiskBytes/8, 44<<20) }
 
 var growthLimits = []growthLimit{
 	// A leader runs jobs and their supervisor. Each end of a connection has a reader and a writer.
