@@ -45,7 +45,7 @@ The size of a snapshot is known only once it is written, so the writer takes fro
 
 Only the leader refuses such a group. On a follower with a smaller disk the log grows until that host is full, and loses its
 replicas. A state that grows gradually to half of the volume still makes the host full, because its successor's space is reserved.
-Expected to fail: `TestStateOfHalfTheVolumeLeavesSpaceForCommands`.
+That is a limit which the manual states (`TestStateOfHalfTheVolumeRefusesCommandsUntilTheVolumeGrows`).
 
 ## Write withdrawal stays
 

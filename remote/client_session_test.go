@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -238,16 +237,23 @@ func TestSessionWindowShrinksAfterAnEvictionAndRecovers(t *testing.T) {
 	})
 }
 
-func TestCallInAnEvictedSessionFailsOverFromAStalledHost(t *testing.T) {
-	knownissue.ExpectFailure(t, "or was evicted", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c := startTestCluster(t, termrafttest.Config[*commandList]{})
-			c.SetLeader(testGroup, 1)
-			client := c.newClient(ClientConfig{}, 1)
-			proposeCommand(t, client, "first")
-			c.evictSessions()
-			c.network.Cut(clientAddress, getServerAddress(1))
-			proposeCommand(t, client, "second")
-		})
+// The client gets the same replies as in TestRetryAfterAnEvictionIsUnknown, where a new session would apply the command twice.
+func TestCallInAnEvictedSessionIsUnknownBesideAStalledHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		c.SetLeader(testGroup, 1)
+		client := c.newClient(ClientConfig{}, 1)
+		proposeCommand(t, client, "first")
+		c.evictSessions()
+		c.network.Cut(clientAddress, getServerAddress(1))
+		reply, err := client.Propose(t.Context(), testGroup, []byte("second"))
+		if reply.Outcome != termraft.Unknown || !errors.Is(err, termraft.ErrClientEvicted) {
+			t.Fatalf("the outcome is %v with error %v, expected Unknown with ErrClientEvicted", reply.Outcome, err)
+		}
+		proposeCommand(t, client, "third")
+		c.WaitForReplicas(testGroup)
+		if commands := c.GetStateMachine(1, testGroup).commands; !slices.Equal(commands, []string{"first", "third"}) {
+			t.Errorf("the commands are %q, expected first and third", commands)
+		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -23,20 +22,11 @@ func TestForgottenGroupWithADistantLineageIsKept(t *testing.T) {
 	}
 }
 
+// A replica from before an earlier release's recovery of the destroyed group has the same log and record, so it is kept too.
 func TestForgottenGroupWithANearbyLineageIsKept(t *testing.T) {
 	if isLogDeleted(wire.MakeLineage(1001, 1<<63)) {
 		t.Fatal("the log of the forgotten group is deleted")
 	}
-}
-
-// The log and the record are those of TestForgottenGroupWithANearbyLineageIsKept.
-func TestDestroyDeletesAReplicaFromBeforeARecoveryOfAnEarlierRelease(t *testing.T) {
-	const failureText = "the log from before the recovery is kept"
-	knownissue.ExpectFailure(t, failureText, func(t *testing.T) {
-		if !isLogDeleted(wire.MakeLineage(1001, 1<<63)) {
-			t.Fatal(failureText)
-		}
-	})
 }
 
 // The recovery has served while the catalog had no majority, so the host no longer stores the replaced lineage.

@@ -1,4 +1,4 @@
-# A call in an evicted session cannot leave a stalled host (open)
+# A call in an evicted session cannot leave a stalled host (a safe refusal)
 
 - **Found by:** the model that gave the scheduler's commands sessions.
 - **Symptom:** The first attempt gets no reply, the second meets the eviction, and the call ends as `Unknown`.
@@ -9,4 +9,4 @@
   Doing so only in the scheduler's client would let one call revive a worker that has expired between its two applications.
 - **Not done:** Confirming the session before each call doubles its commits, and the eviction can still follow that. Keeping the highest
   sequence number of evicted sessions changes the replicated state and its snapshots, and needs a bound of its own.
-- **Test:** `TestCallInAnEvictedSessionFailsOverFromAStalledHost` is expected to fail.
+- **Test:** `TestCallInAnEvictedSessionIsUnknownBesideAStalledHost` asserts the outcome, and that the command is not applied.

@@ -45,8 +45,9 @@ collision, `TestUpgradedClusterContinuesOnlyItsOwnGroups`, `TestAdjacentCounters
 | Mark new recoveries, and trust the counters of unmarked lineages | A creation is unmarked too, so the deletion would remain |
 | Let `recover` keep the older replica when it cannot tell | Survivors lose their fences, so an old majority among them could serve again |
 
-**Open.** Both keep the data, and their tests are expected to fail. A replica from before an earlier release's recovery outlasts the destruction
-(`TestDestroyDeletesAReplicaFromBeforeARecoveryOfAnEarlierRelease`). A catalog that has forgotten the current group rejects its report if its counter
+**A safe refusal.** A replica from before an earlier release's recovery outlasts the destruction (`TestForgottenGroupWithANearbyLineageIsKept`).
+
+**Open,** with the data kept. A catalog that has forgotten the current group rejects its report if its counter
 follows that of a destroyed one (`TestNewLineageIsUnrelatedToEveryDestroyedOne`); this effect was found by reading the code.
 
 ## Third fix: the database

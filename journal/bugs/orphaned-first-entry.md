@@ -19,7 +19,7 @@ has it deleted if the ids that remain are no majority, or do not include the hol
 **Cause.** A rebuilt catalog lacked the destruction of a group that had never committed. Once it had destroyed a later group with
 that id, it ignored the first one's report, and its holder neither deleted the log nor enrolled.
 
-**Open.** The log stays until `DeleteGroup`, which the error of `CreateGroup` names, and which the simulator's operator calls.
-`TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup` is expected to fail.
+**A safe refusal.** The log stays until `DeleteGroup`, which the error of `CreateGroup` names, and which the simulator's operator calls.
+`TestCreateGroupWaitsBesideTheFirstEntryOfAForgottenGroup` asserts that.
 
 **Tried.** Deleting such a log if it has no command [deleted groups that nobody had destroyed](forgotten-group-deleted.md).

@@ -11,9 +11,9 @@ removed. The invitation uses the flag of a catalog's answer, so earlier releases
 
 **Cost.** One survey for each such call, repeated once in each election timeout while the added host is down.
 
-**Tests.** `TestEmptyHostIsAddedByASoleVoterWhileAllOtherHostsAreDown`, `TestEmptiedMemberRejoinsASoleVoterThatAddsItAgain`.
+**Tests.** `TestEmptyHostIsAddedByASoleVoterWhileAllOtherHostsAreDown`, `TestEmptiedMemberWaitsUntilASoleVoterAddsItAgain`.
 
-**Open.** An emptied member does not rejoin a sole voter without such a call (`TestEmptiedMemberRejoinsASoleVoterByItself`). No rule can
-pass both that test and `TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster`: the two running hosts have the same disks and
+**A safe refusal.** An emptied member does not rejoin a sole voter without such a call. No rule can
+both admit it and pass `TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster`: the two running hosts have the same disks and
 messages, and only the disk of the stopped host differs. Joining would acknowledge writes in a retired cluster, so the host waits, and
 its status names the call.

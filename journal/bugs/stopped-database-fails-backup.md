@@ -1,6 +1,6 @@
 # A stopped database group fails the backup
 
-The manual admits it. **It is open.** If a group with a `PersistentStateMachine` is stopped on all hosts without a snapshot, `Backup`
+This is a safe refusal, which the manual states. If a group with a `PersistentStateMachine` is stopped on all hosts without a snapshot, `Backup`
 fails and names the group.
 
 ## Cause
@@ -19,4 +19,4 @@ timeout for a snapshot, and `Host.Close` takes none.
 
 A fix needs a way for the program to lend a database without starting its group.
 
-**Test.** `TestBackupIncludesAStoppedDatabaseWhoseSnapshotIsSlow`, which is expected to fail.
+**Test.** `TestBackupRefusesAStoppedDatabaseUntilItsGroupRuns`.

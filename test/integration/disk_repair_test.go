@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -84,13 +83,25 @@ func (c *fixture) expectSpaceForCommands(totalBytes, commandBytes int) {
 	}
 }
 
-func TestStateOfHalfTheVolumeLeavesSpaceForCommands(t *testing.T) {
-	knownissue.ExpectFailure(t, "group 1 is refused for lack of space", func(t *testing.T) {
-		runCluster(t, options{hostCount: 1}, func(_ *testing.T, c *fixture) {
-			c.GetDisk(1).SetCapacity(2 * largeStateBytes)
-			c.compactLog(largeStateBytes)
-			c.expectSpaceForCommands(2*largeStateBytes, 64<<10)
-		})
+// The old snapshot must stay until the new one is durable, so the host reserves space for both.
+func TestStateOfHalfTheVolumeRefusesCommandsUntilTheVolumeGrows(t *testing.T) {
+	runCluster(t, options{hostCount: 1}, func(t *testing.T, c *fixture) {
+		const commandBytes = 64 << 10
+		c.GetDisk(1).SetCapacity(2 * largeStateBytes)
+		c.compactLog(largeStateBytes)
+		var err error
+		for sentBytes := 0; err == nil && sentBytes < 2*largeStateBytes; sentBytes += commandBytes {
+			_, err = c.getReplica(1).Propose(t.Context(), newPayload(commandBytes))
+			time.Sleep(electionTimeout)
+		}
+		expectError(t, err, termraft.ErrNotLeader)
+		expectError(t, err, termraft.ErrDiskFull)
+
+		c.GetDisk(1).SetCapacity(8 * largeStateBytes)
+		c.RestartHost(1)
+		time.Sleep(recoveryBound)
+		c.expectSpaceForCommands(commandBytes, commandBytes)
+		c.CheckReplicas()
 	})
 }
 

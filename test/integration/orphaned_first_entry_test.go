@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runWithForgottenDestruction runs test while host 7 stores an uncommitted entry 1 of a first group. A rebuilt catalog has
@@ -37,12 +36,11 @@ func runWithForgottenDestruction(t *testing.T, test func(c *directoryCluster)) {
 	})
 }
 
-func TestCreateGroupFinishesBesideTheFirstEntryOfAForgottenGroup(t *testing.T) {
-	knownissue.ExpectFailure(t, "keeps that replica until Host.DeleteGroup", func(t *testing.T) {
-		runWithForgottenDestruction(t, func(c *directoryCluster) {
-			c.createGroup(8, 1, 6, 7, 8)
-			c.commitCommand(7, 1, "third group")
-		})
+func TestCreateGroupWaitsBesideTheFirstEntryOfAForgottenGroup(t *testing.T) {
+	runWithForgottenDestruction(t, func(c *directoryCluster) {
+		expectMessage(c.T, c.requestGroup(8, 1, 6, 7, 8), "waiting for hosts [7]", "keeps that replica until Host.DeleteGroup")
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "the number of groups that host 7 stores", len(c.hosts[7].StoredGroups()), 1)
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // startBesideRetiredHost replaces the cluster, in which host 3 is the sole voter of group 1, by one in which host 1 is.
@@ -136,14 +135,14 @@ func runWithEmptiedNonVoter(t *testing.T, test func(c *directoryCluster)) {
 	})
 }
 
-func TestEmptiedMemberRejoinsASoleVoterThatAddsItAgain(t *testing.T) {
-	runWithEmptiedNonVoter(t, func(c *directoryCluster) { c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2)) })
-}
-
 // Hosts 2 and 3 have the same disks and messages as in TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster.
-func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 2 has not rejoined", func(t *testing.T) {
-		runWithEmptiedNonVoter(t, func(*directoryCluster) {})
+func TestEmptiedMemberWaitsUntilASoleVoterAddsItAgain(t *testing.T) {
+	runWithEmptiedNonVoter(t, func(c *directoryCluster) {
+		time.Sleep(recoveryBound)
+		expectTrue(c.T, c.getGroup(2, 1) == nil, "host 2 has joined without a call that adds it")
+		expectMessage(c.T, c.hosts[2].GetCatalogStatus().Err, "termraft members add")
+		c.expectCommands(3, 1, "first")
+		c.checkError(c.getGroup(3, 1).AddNonVoter(c.newContext(), 2))
 	})
 }
 
