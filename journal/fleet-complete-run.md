@@ -19,3 +19,16 @@ grown by 4.5 MiB beside its events, with 240 MB of log, and the log's index was 
 faults, the median grew by 0.2 MiB and the worst by 1.8. A first limit, 4 MiB plus a 32nd of the host's files, failed
 `stalled-disk.json` and `bursts.json`: after a backlog the queues keep their capacity, and hosts had grown by up to 16 MiB. The limit
 is 4 MiB plus an eighth of the files, up to 48 MiB in all; `overload.json` leaves 32 MiB, and `tenfold.json` 45.
+
+## The rehearsal
+
+It passed, with every output collected: all 556,127 writes committed, and the longest call took 774 ms. The outputs had 24 to 96 KB.
+Then two alternating runs of each release without faults, with the profiler on. The cells are p50 / p99 in ms.
+
+| | 1,500/s | 7,500/s, of which one group has 6,200 | 15,000/s |
+|---|---|---|---|
+| 0.4.0 | 11 / 138, 10 / 104 | 16 / 111, 15 / 226 | 35 / 234, 38 / 151 |
+| 0.5.0 | 12 / 145, 14 / 124 | 25 / 222, 26 / 248 | 40 / 168, 46 / 181 |
+
+The hosts used 4.5 to 4.7 of the 25 cores in all four runs, and the machines were 65% busy in the rehearsal, so the tunnels and the kernel
+take most. The new code is no faster here, and its median for the hot group is 10 ms worse. It does not collapse, so the large run went ahead.
