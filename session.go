@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -94,8 +95,7 @@ func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasE
 	var unknownErr error
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		result, err := call()
-		isTransient := errors.Is(err, ErrTimeout) || errors.Is(err, ErrSkipped) || IsRetryable(err)
-		if !isTransient || result.Outcome == Committed || ctx.Err() != nil {
+		if !isTransient(err) || result.Outcome == Committed || ctx.Err() != nil {
 			if result.Outcome == NotLeader && unknownErr != nil {
 				result.Outcome, err = Unknown, errors.Join(unknownErr, ctx.Err())
 			}
@@ -109,6 +109,13 @@ func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasE
 		case <-ctx.Done():
 		}
 	}
+}
+
+// isTransient reports whether a repetition with the same sequence number can succeed after err.
+func isTransient(err error) bool {
+	isCause := func(cause error) bool { return errors.Is(err, cause) }
+	isRefused := isCause(ErrClientEvicted) || isCause(ErrSequenceExpired) || isCause(ErrSequenceReused)
+	return isCause(ErrTimeout) || IsRetryable(err) || isCause(ErrOutcomeUnknown) && !isRefused && !slices.ContainsFunc(permanentCauses[:], isCause)
 }
 
 // Close unregisters the session's client, which otherwise stays until it is evicted. A later Propose registers another.
