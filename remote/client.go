@@ -38,8 +38,9 @@ type ClientConfig struct {
 	ElectionTimeout time.Duration
 	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
 	RetryTimeout time.Duration
-	// WatchTimeout is the silence of a host after which its watches move to another. An idle connection with a watch gets three
-	// heartbeats in that time. The default is ElectionTimeout.
+	// WatchTimeout is the silence of a host after which its watches move to another. An idle connection with a watch gets a
+	// heartbeat after 60% of that time, which costs its host a packet, so raise it for thousands of clients on each host.
+	// The default is ElectionTimeout.
 	WatchTimeout time.Duration
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
 	// is 262144.

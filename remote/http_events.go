@@ -13,6 +13,9 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
+// httpHeartbeatsPerTimeout is the number of heartbeats of a stream in one election timeout.
+const httpHeartbeatsPerTimeout = 3
+
 func (c *httpCall) parseWatch() (request watchRequest, err error) {
 	query := c.request.URL.Query()
 	if query.Has("key") == query.Has("prefix") {
@@ -69,7 +72,7 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 		return err
 	}
 	defer watcher.Close()
-	heartbeats := time.NewTicker(s.server.electionTimeout / heartbeatsPerTimeout)
+	heartbeats := time.NewTicker(s.server.electionTimeout / httpHeartbeatsPerTimeout)
 	defer heartbeats.Stop()
 	for {
 		var text []byte

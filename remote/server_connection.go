@@ -22,6 +22,9 @@ const maxHandshakeReadBytes = 1 << 10
 // reply. Beyond it, the connection is closed.
 const chunkTimeout = 10 * time.Second
 
+// writeDeadlineMargin is the time for which writes share one deadline.
+const writeDeadlineMargin = 2 * time.Second
+
 // serverConnection has goroutines and buffers only while it reads requests, runs queries or writes replies.
 type serverConnection struct {
 	set    *connectionSet
@@ -30,7 +33,8 @@ type serverConnection struct {
 	// stream reads the requests from conn, and writes their replies.
 	stream io.ReadWriter
 	// writeSlot is held for each write of whole frames.
-	writeSlot chan struct{}
+	writeSlot     chan struct{}
+	writeDeadline time.Time
 	// socket and poller are nil if a goroutine has to wait for input.
 	socket        syscall.RawConn
 	poller        *listen.Poller

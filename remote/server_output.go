@@ -273,12 +273,16 @@ func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
 func (c *serverConnection) writeFrames(buffer []byte) ([]byte, error) {
 	c.writeSlot <- struct{}{}
 	defer func() { <-c.writeSlot }()
-	// A deadline cannot be set on a closed connection, whose write fails too.
-	extendDeadline := func() { _ = c.conn.SetWriteDeadline(time.Now().Add(chunkTimeout)) }
-	extendDeadline()
-	defer func() {
-		_ = c.conn.SetWriteDeadline(time.Time{})
-		c.writtenAt.Store(int64(time.Since(c.server.startedAt)))
-	}()
-	return flushBuffer(c.stream, buffer, extendDeadline)
+	c.extendWriteDeadline()
+	defer func() { c.writtenAt.Store(int64(time.Since(c.server.startedAt))) }()
+	return flushBuffer(c.stream, buffer, c.extendWriteDeadline)
+}
+
+// extendWriteDeadline gives the next chunk at least chunkTimeout. The caller holds c.writeSlot. The deadline stays set after the
+// write, because a new timer for each would cost a tenth of the write.
+func (c *serverConnection) extendWriteDeadline() {
+	if now := time.Now(); c.writeDeadline.Sub(now) < chunkTimeout {
+		c.writeDeadline = now.Add(chunkTimeout + writeDeadlineMargin)
+		_ = c.conn.SetWriteDeadline(c.writeDeadline) // it fails only on a closed connection, whose write fails too
+	}
 }

@@ -70,7 +70,7 @@ func (c *serverConnection) startWatch(completion *termraft.Completion[serverCall
 	if watches.byID == nil {
 		watches.byID = map[uint64]*serverWatch{}
 	}
-	watches.byID[w.id], watches.heartbeatInterval = w, request.silenceTimeout/heartbeatsPerTimeout
+	watches.byID[w.id], watches.heartbeatInterval = w, request.silenceTimeout/100*heartbeatPercent
 	c.inFlightCount.Add(-1)
 	c.set.watchMonitor.addWatch(w)
 	c.queueWatch(w)

@@ -15,8 +15,12 @@ import (
 
 const (
 	watchCheckInterval = timing.ET / 10
-	// heartbeatsPerTimeout leaves a late heartbeat more than half of the client's timeout.
-	heartbeatsPerTimeout = 3
+	// heartbeatPercent is the part of a client's timeout after which its idle connection is due for a heartbeat. The next check
+	// sends it, which leaves over a third of the timeout for delays. See journal/idle-connections.md.
+	heartbeatPercent = 55
+	// A check visits the connections in connectionShardCount parts, and waits for the next part's offset after maxBurstConnections. Their
+	// heartbeats would otherwise occupy all cores at once, ahead of the requests.
+	maxBurstConnections, connectionShardCount = 256, 20
 	// A watched replica begins a read barrier every barrierInterval, and is stale if that takes barrierTimeout, or twice as long as
 	// recent barriers of the host have taken. Moving the watches of a host that is merely slow would only add to its load.
 	barrierInterval, barrierTimeout = timing.ET * 4 / 10, timing.ET / 2
@@ -39,9 +43,10 @@ type watchMonitor struct {
 	slowCheckCount float64
 
 	// mutex is taken after that of a connection.
-	mutex       sync.Mutex
-	groups      map[*termraft.Group]*watchedGroup
-	connections map[*serverConnection]int // to its number of watches
+	mutex  sync.Mutex
+	groups map[*termraft.Group]*watchedGroup
+	// connections maps each connection to its number of watches. Its index is that of getShard.
+	connections [connectionShardCount]map[*serverConnection]int
 }
 
 type watchedGroup struct {
@@ -52,10 +57,15 @@ type watchedGroup struct {
 }
 
 func newWatchMonitor(electionTimeout time.Duration) *watchMonitor {
-	return &watchMonitor{
-		electionTimeout: electionTimeout, wake: make(chan struct{}, 1),
-		groups: map[*termraft.Group]*watchedGroup{}, connections: map[*serverConnection]int{},
+	m := &watchMonitor{electionTimeout: electionTimeout, wake: make(chan struct{}, 1), groups: map[*termraft.Group]*watchedGroup{}}
+	for index := range m.connections {
+		m.connections[index] = map[*serverConnection]int{}
 	}
+	return m
+}
+
+func (m *watchMonitor) getShard(c *serverConnection) map[*serverConnection]int {
+	return m.connections[c.callerID%connectionShardCount]
 }
 
 func (m *watchMonitor) addWatch(w *serverWatch) {
@@ -65,7 +75,7 @@ func (m *watchMonitor) addWatch(w *serverWatch) {
 		m.groups[w.group] = &watchedGroup{watches: map[*serverWatch]struct{}{}}
 	}
 	m.groups[w.group].watches[w] = struct{}{}
-	m.connections[w.connection]++
+	m.getShard(w.connection)[w.connection]++
 	select {
 	case m.wake <- struct{}{}:
 	default:
@@ -78,15 +88,16 @@ func (m *watchMonitor) removeWatch(w *serverWatch) {
 	if delete(m.groups[w.group].watches, w); len(m.groups[w.group].watches) == 0 {
 		delete(m.groups, w.group)
 	}
-	if m.connections[w.connection]--; m.connections[w.connection] == 0 {
-		delete(m.connections, w.connection)
+	shard := m.getShard(w.connection)
+	if shard[w.connection]--; shard[w.connection] == 0 {
+		delete(shard, w.connection)
 	}
 }
 
 func (m *watchMonitor) runChecks(ctx context.Context) {
 	for ctx.Err() == nil {
 		m.mutex.Lock()
-		groups, connections := maps.Clone(m.groups), slices.Collect(maps.Keys(m.connections))
+		groups := maps.Clone(m.groups)
 		m.mutex.Unlock()
 		if len(groups) == 0 {
 			select {
@@ -101,12 +112,31 @@ func (m *watchMonitor) runChecks(ctx context.Context) {
 			}
 		}
 		m.slowCheckCount *= slowCheckDecay
+		m.checkConnections(ctx)
+	}
+}
+
+// checkConnections takes one watchCheckInterval. A connection has the same offset in each.
+func (m *watchMonitor) checkConnections(ctx context.Context) {
+	startedAt, interval := time.Now(), watchCheckInterval.ToDuration(m.electionTimeout)
+	var connections []*serverConnection
+	burstLength := 0
+	for index := range m.connections {
+		if burstLength >= maxBurstConnections {
+			sleepFor(ctx, time.Until(startedAt.Add(interval*time.Duration(index)/connectionShardCount)))
+			burstLength = 0
+		}
+		m.mutex.Lock()
+		connections = slices.AppendSeq(connections[:0], maps.Keys(m.connections[index]))
+		m.mutex.Unlock()
 		now := time.Now()
 		for _, c := range connections {
 			c.checkWatches(now, progressInterval.ToDuration(m.electionTimeout))
 		}
-		sleepFor(ctx, watchCheckInterval.ToDuration(m.electionTimeout))
+		burstLength += len(connections)
 	}
+	// After a pause, the barriers get time to finish before the next check counts.
+	sleepFor(ctx, max(time.Until(startedAt.Add(interval)), interval/connectionShardCount))
 }
 
 // checkFreshness returns an error if the replica may lack events that have committed more than an election timeout ago. It
