@@ -68,7 +68,9 @@ func TestFinalizeUpgradeWaitsForAHostThatMayHaveBeenRolledBack(t *testing.T) {
 
 // The catalog loses its majority during the probe or at its end, and regains it with the host in question.
 func TestDeclareHostLostRefusesAHostThatReturnsWhileItWaits(t *testing.T) {
-	variants := map[string]time.Duration{"early": electionTimeout / 2, "late": 2*electionTimeout - time.Millisecond}
+	// Close takes up to 2 ms, and must end between the last two polls of the probe. After the last one the leader appends
+	// the declaration, which may then commit at any time.
+	variants := map[string]time.Duration{"early": electionTimeout / 2, "late": 2*electionTimeout - 10*time.Millisecond}
 	runVariants(t, variants, func(t *testing.T, delay time.Duration) {
 		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
 			c.stopHosts(3)
