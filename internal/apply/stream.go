@@ -49,7 +49,11 @@ func (m *Machine) loadStaged(work *task.LoadDatabase) error {
 	}
 	work.StagedIDs = slices.DeleteFunc(work.StagedIDs, func(id uint64) bool { return !slices.Contains(ids, id) })
 	for _, id := range ids {
-		if !slices.Contains(work.StagedIDs, id) {
+		switch {
+		case slices.Contains(work.StagedIDs, id):
+		case work.KeepsUnnamed:
+			work.UnnamedIDs = append(work.UnnamedIDs, id)
+		default:
 			// The snapshot only takes space, and the next run tries again.
 			work.DiscardErr = errors.Join(work.DiscardErr, guard.Call(func() error { return stager.DiscardStaged(id) }))
 		}

@@ -24,6 +24,8 @@ type database struct {
 	tag        databaseTag
 	// stagedIDs lists the staged snapshots that the database is known to have, and has not committed.
 	stagedIDs []uint64
+	// unnamedIDs lists the staged snapshots that discardUnnamedSnapshots has yet to discard.
+	unnamedIDs []uint64
 	// replacedLineage is that of Config.ReplacedLineages, or zero.
 	replacedLineage uint64
 	// replicatedIndex is the last index that every member is known to have stored.
@@ -48,7 +50,7 @@ func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	r.machine.database.index = work.AppliedIndex
 	r.machine.database.lineage = work.Lineage
 	r.machine.database.history = work.History
-	r.machine.database.stagedIDs = work.StagedIDs
+	r.machine.database.stagedIDs, r.machine.database.unnamedIDs = work.StagedIDs, work.UnnamedIDs
 	l.logDiscardError(r.id, work.DiscardErr)
 	r.machine.database.replacedLineage = l.config.ReplacedLineages[r.id]
 	if work.AppliedIndex > work.LastIndex {
@@ -161,6 +163,7 @@ func (r *replica) awaitsWrite() bool {
 func (l *Loop) maintainDatabase(r *replica) {
 	d := &r.machine.database
 	l.tagDatabase(r)
+	l.discardUnnamedSnapshots(r)
 	if !r.raft.IsLeader() {
 		return
 	}

@@ -47,6 +47,17 @@ func (l *Loop) discardSnapshot(r *replica, snapshot *wire.Snapshot) {
 	}
 }
 
+// discardUnnamedSnapshots waits until a replica that has started without a term knows a leader. Before that, its data
+// directory may only be unmounted, with a log that names one of those snapshots.
+func (l *Loop) discardUnnamedSnapshots(r *replica) {
+	if d := &r.machine.database; len(d.unnamedIDs) > 0 && r.raft.GetLeader() != 0 {
+		for _, id := range d.unnamedIDs {
+			l.startTask(&task.DiscardStaged{Group: r.group, ID: id})
+		}
+		d.unnamedIDs = nil
+	}
+}
+
 func (l *Loop) logDiscardError(group wire.GroupID, err error) {
 	if err != nil {
 		l.addLogRecord(LogRecord{Level: slog.LevelWarn, Message: "staged snapshot was not removed", Group: group, Err: err})

@@ -26,6 +26,7 @@ func (l *Loop) startStateMachine(r *replica) {
 	if r.applier.hasDatabase {
 		l.dispatchItem(r, task.ApplyItem{Work: &task.LoadDatabase{
 			Group: r.group, LastIndex: r.raft.GetDurableIndex(), StagedIDs: r.listStagedIDs(),
+			KeepsUnnamed: r.raft.GetTerm() == 0,
 		}})
 	}
 	l.startHashChecks(r)

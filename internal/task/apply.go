@@ -58,6 +58,9 @@ type LoadDatabase struct {
 	// discards the database's others. DiscardErr is the failure of that.
 	StagedIDs  []uint64
 	DiscardErr error
+	// KeepsUnnamed makes the worker list those others in UnnamedIDs instead.
+	KeepsUnnamed bool
+	UnnamedIDs   []uint64
 }
 
 // HistoryMatch relates the history id in a database's label to the host's.
