@@ -9,9 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
-// maxRetainedOffsets bounds the map that an idle store keeps after a large batch.
-const maxRetainedOffsets = 64
-
 // Batch collects changes of one group, which are stored atomically with its applied index. Its reads see them. It is
 // valid only during [Options].Apply, and copies the keys and the values that it gets.
 type Batch struct {
@@ -20,12 +17,9 @@ type Batch struct {
 	keyBuffer  []byte
 	hooks      []func()
 	entryStart batchPosition
-
-	// lastOffsets maps the hash of each key in the first scannedBytes of the records to the offset of its last one. That
-	// spares a Get the cost of Pebble's index. hasRangeDeletion describes the same records.
-	lastOffsets      map[uint64]int
-	scannedBytes     int
-	hasRangeDeletion bool
+	index      recordIndex
+	// hasMerge and hasRangeDeletion may also describe records that have been rolled back.
+	hasMerge, hasRangeDeletion bool
 }
 
 type batchPosition struct {
@@ -42,13 +36,17 @@ func (b *Batch) makeKey(key []byte) []byte {
 func (b *Batch) Set(key, value []byte) error { return b.changes.Set(b.makeKey(key), value, nil) }
 
 // Merge combines value with that of key. Pebble's default operator appends it.
-func (b *Batch) Merge(key, value []byte) error { return b.changes.Merge(b.makeKey(key), value, nil) }
+func (b *Batch) Merge(key, value []byte) error {
+	b.hasMerge = true
+	return b.changes.Merge(b.makeKey(key), value, nil)
+}
 
 // Delete removes key, if it exists.
 func (b *Batch) Delete(key []byte) error { return b.changes.Delete(b.makeKey(key), nil) }
 
 // DeleteRange removes the keys from start to before end. A nil end is no bound.
 func (b *Batch) DeleteRange(start, end []byte) error {
+	b.hasRangeDeletion = true
 	lower, upper := b.group.keys.makeRange(start, end)
 	return b.changes.DeleteRange(lower, upper, nil)
 }
@@ -67,16 +65,22 @@ func (b *Batch) RollBackEntry() error {
 	}
 	encoded := bytes.Clone(b.changes.Repr()[:b.entryStart.byteCount])
 	batchrepr.SetCount(encoded, b.entryStart.recordCount)
-	b.resetChanges() // a Scan may still read the old batch, so that is not closed
+	b.replaceChanges() // a Scan may still read the old batch, so that is not closed
 	return b.changes.SetRepr(encoded)
 }
 
 func (b *Batch) resetChanges() {
-	b.changes, b.scannedBytes, b.hasRangeDeletion = b.group.database.pebble.NewBatch(), 0, false
-	if len(b.lastOffsets) > maxRetainedOffsets {
-		b.lastOffsets = nil
-	}
-	clear(b.lastOffsets)
+	b.replaceChanges()
+	b.hasMerge, b.hasRangeDeletion = false, false
+}
+
+func (b *Batch) replaceChanges() {
+	b.changes = b.group.database.pebble.NewBatch()
+	b.index.clearOffsets()
+}
+
+func (b *Batch) isBufferable() bool {
+	return !b.hasMerge && !b.hasRangeDeletion && b.changes.Len() <= min(b.group.database.drainer.groupLimitBytes, maxBufferedBatchBytes)
 }
 
 func (b *Batch) startEntry() {
@@ -88,41 +92,21 @@ func (b *Batch) getValue(key []byte) ([]byte, error) {
 	if b.changes.Empty() {
 		return b.group.readStoredValue(key)
 	}
-	if err := b.scanRecords(); err != nil {
-		return nil, err
-	}
 	fullKey := b.makeKey(key)
-	offset, isChanged := b.lastOffsets[b.group.database.values.hashKey(fullKey)]
-	switch {
-	case b.hasRangeDeletion || b.group.database.hasCustomComparer:
-	case !isChanged:
-		return b.group.readStoredValue(key)
-	default:
-		record := b.changes.Reader()[offset:]
-		if kind, lastKey, value, _, _ := record.Next(); kind == pebble.InternalKeyKindSet && bytes.Equal(lastKey, fullKey) {
-			return bytes.Clone(normalizeValue(value)), nil
+	if !b.hasRangeDeletion && !b.group.database.hasCustomComparer {
+		switch record, isChanged := b.index.findLastRecord(b.changes.Reader(), fullKey); {
+		case !isChanged:
+			return b.group.readStoredValue(key)
+		case record.kind == pebble.InternalKeyKindSet:
+			return bytes.Clone(normalizeValue(record.value)), nil
+		case record.kind == pebble.InternalKeyKindDelete:
+			return nil, ErrNotFound
 		}
 	}
 	if err := b.ensureIndexed(); err != nil {
 		return nil, err
 	}
 	return readValue(b.changes, fullKey)
-}
-
-// scanRecords extends lastOffsets to the end of the batch.
-func (b *Batch) scanRecords() error {
-	if b.lastOffsets == nil {
-		b.lastOffsets = map[uint64]int{}
-	}
-	records := b.changes.Reader()
-	for unscanned := records[b.scannedBytes:]; ; b.scannedBytes = len(records) - len(unscanned) {
-		kind, key, _, hasRecord, err := unscanned.Next()
-		if !hasRecord {
-			return err
-		}
-		b.hasRangeDeletion = b.hasRangeDeletion || kind == pebble.InternalKeyKindRangeDelete
-		b.lastOffsets[b.group.database.values.hashKey(key)] = b.scannedBytes
-	}
 }
 
 // newIterator implements readSource.
@@ -137,6 +121,9 @@ func (b *Batch) newIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error
 func (b *Batch) ensureIndexed() error {
 	if b.changes.Indexed() {
 		return nil
+	}
+	if err := b.group.drainBuffer(); err != nil { // an indexed batch reads from Pebble
+		return err
 	}
 	unindexed := b.changes
 	b.changes = b.group.database.pebble.NewIndexedBatch()

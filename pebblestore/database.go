@@ -11,6 +11,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,7 +25,7 @@ type Options struct {
 	// halts the replica, so return a command's refusal as its value. entry.Data is valid only during the call, and must
 	// not be modified. Different groups call it concurrently.
 	Apply func(batch *Batch, entry termraft.Entry) (value any, err error)
-	// CacheBytes is divided equally between a cache of values and Pebble's block cache. The default is an eighth of the
+	// CacheBytes is divided 3 to 1 between a cache of values and Pebble's block cache. The default is an eighth of the
 	// memory that the machine, the cgroup and GOMEMLIMIT allow, and at least [DefaultCacheBytes].
 	CacheBytes int64
 	// Configure, if set, may change Pebble's options, such as the filesystem or the merge operator.
@@ -43,6 +44,7 @@ type Database struct {
 	directory directory
 	reserve   reserve
 	flusher   *flusher
+	drainer   drainer
 	reclaimer reclaimer
 	workers   sync.WaitGroup
 	staging   staging
@@ -74,10 +76,13 @@ func Open(directory string, options Options) (*Database, error) {
 	d := &Database{options: options, groups: map[termraft.GroupID]*groupState{}}
 	d.flusher = newFlusher(d)
 	d.reclaimer = reclaimer{isDue: make(chan struct{}, 1), pending: map[*groupState]struct{}{}}
+	d.drainer = drainer{isDue: make(chan struct{}, 1), dueTimes: map[*groupState]time.Time{}}
 	settings, cacheBytes := d.newSettings()
 	d.settings = settings
 	if d.hasCustomComparer = settings.Comparer.Name != pebble.DefaultComparer.Name; d.hasCustomComparer {
 		cacheBytes = 0
+	} else if settings.DisableWAL && !settings.ReadOnly { // whoever enables Pebble's log expects each batch there
+		d.drainer.setLimits(settings.MemTableSize)
 	}
 	var err error
 	if d.values, err = newValueCache(cacheBytes); err != nil {
@@ -95,6 +100,7 @@ func Open(directory string, options Options) (*Database, error) {
 	}
 	d.isOpen.Store(true)
 	d.workers.Go(d.flusher.runTimer)
+	d.workers.Go(func() { d.drainer.runWorker(d.flusher.ctx) })
 	d.workers.Go(func() { d.reclaimer.runWorker(d.flusher.ctx) })
 	return d, nil
 }
@@ -176,6 +182,9 @@ func (d *Database) runWrite(write func() error) (err error) {
 
 // Flush makes all batches durable that were applied before the call. A host does not need it.
 func (d *Database) Flush() error {
+	if err := d.drainAllBuffers(); err != nil {
+		return err
+	}
 	if err := d.flusher.waitForFlush(d.flusher.writtenPosition.Load()); err != nil {
 		return err
 	}

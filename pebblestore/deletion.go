@@ -30,6 +30,9 @@ func (s *Store) deleteKeys() {
 // deleteStoredKeys prefers a tombstone. An excision needs no flush, but leaves whole each table that another group shares,
 // and Pebble has no call that rewrites one in its last level.
 func (g *groupState) deleteStoredKeys() error {
+	if err := g.drainBuffer(); err != nil {
+		return err
+	}
 	d := g.database
 	if !d.flusher.hasSpaceForFlush() && g.writtenPosition <= d.flusher.estimateFlushedPosition() {
 		return g.runExcision(func(span pebble.KeyRange) error { return d.pebble.Excise(context.Background(), span) })

@@ -139,8 +139,8 @@ func (f *flusher) runTimer() {
 			return
 		case <-time.After(flushCheckInterval):
 		}
-		position, unflushedBytes := f.writtenPosition.Load(), f.estimateUnflushedBytes()
-		if position == f.flushedPosition.Load() {
+		unflushedBytes := f.estimateUnflushedBytes()
+		if f.writtenPosition.Load() == f.flushedPosition.Load() && d.drainer.bufferedBytes.Load() == 0 {
 			continue
 		}
 		if f.measureSublevels(); f.flushEnded.Load() != nil {
@@ -151,8 +151,8 @@ func (f *flusher) runTimer() {
 		isDueEarly := unflushedBytes > minMemtableBytes && freeBytes < 2*uint64(d.settings.MemTableStopWritesThreshold)*d.settings.MemTableSize
 		isDue := isDueEarly || time.Since(*f.lastFlushTime.Load()) >= flushInterval
 		// Pebble would repeat a flush that does not fit without end, and fill the volume each time.
-		if isDue && d.settings.DisableWAL && freeBytes >= f.countUncoveredBytes() {
-			_ = f.flushUntil(position) // it fails only once ctx has ended
+		if isDue && d.settings.DisableWAL && freeBytes >= f.countUncoveredBytes() && d.drainAllBuffers() == nil {
+			_ = f.flushUntil(f.writtenPosition.Load()) // it fails only once ctx has ended
 		}
 	}
 }
@@ -189,7 +189,7 @@ func (f *flusher) measureFreeBytes() uint64 {
 
 // countUncoveredBytes returns the free space that a flush needs beside the reserve.
 func (f *flusher) countUncoveredBytes() uint64 {
-	unflushedBytes := f.estimateUnflushedBytes()
+	unflushedBytes := f.estimateUnflushedBytes() + uint64(max(f.database.drainer.bufferedBytes.Load(), 0))
 	return unflushedBytes - min(unflushedBytes, f.database.reserve.measureHeldBytes())
 }
 
@@ -198,7 +198,9 @@ func (f *flusher) hasSpaceForFlush() bool { return f.measureFreeBytes() >= f.cou
 // stopAfterFlush flushes the last batches, unless Pebble's log has them or they do not fit. The host's log has them too.
 func (f *flusher) stopAfterFlush() (err error) {
 	if f.database.settings.DisableWAL && f.hasSpaceForFlush() {
-		err = f.waitForFlush(f.writtenPosition.Load())
+		if err = f.database.drainAllBuffers(); err == nil {
+			err = f.waitForFlush(f.writtenPosition.Load())
+		}
 	}
 	f.cancel()
 	return err

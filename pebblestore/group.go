@@ -16,7 +16,10 @@ type groupState struct {
 	database *Database
 	id       termraft.GroupID
 	keys     keySpace
-	chain    chain
+	buffer   writeBuffer
+
+	// A drain of buffer changes chain, writtenPosition and isFreshlyIngested, so one must precede any other use of them.
+	chain chain
 	// writtenPosition is the flusher's position of the last batch, and requiredPosition that of the last one that SyncState
 	// must make durable.
 	writtenPosition, requiredPosition uint64
@@ -52,7 +55,11 @@ func (g *groupState) readStoredValue(key []byte) ([]byte, error) {
 	if value := d.values.copyValue(cached); value != nil && isUnchanged() {
 		return value, nil
 	}
-	value, err := readValue(d.pebble, slices.Concat(g.keys.prefix, key))
+	fullKey := slices.Concat(g.keys.prefix, key)
+	value, isBuffered, err := g.readBufferedValue(fullKey)
+	if !isBuffered {
+		value, err = readValue(d.pebble, fullKey)
+	}
 	if err == nil {
 		d.values.addValue(cached, value, isUnchanged)
 	}
@@ -71,14 +78,22 @@ func (g *groupState) runChange(change func() error) error {
 
 // commitChanges stores changes with appliedIndex and historyTag, and closes them.
 func (g *groupState) commitChanges(changes *pebble.Batch, appliedIndex uint64, historyTag string) error {
+	if err := g.drainBuffer(); err != nil {
+		return err
+	}
 	return g.runChange(func() error {
-		marker := encodeMarker(appliedIndex, historyTag)
-		err := errors.Join(g.updateCache(changes), changes.Set(g.keys.index, marker[:8], nil), g.chain.appendBatch(changes, &g.keys, marker))
-		if err != nil {
-			return err
-		}
-		return g.commitUnsynced(changes)
+		g.updateCache(changes)
+		return g.commitWithMarker(changes, appliedIndex, historyTag)
 	})
+}
+
+// commitWithMarker must be called through runWrite.
+func (g *groupState) commitWithMarker(changes *pebble.Batch, appliedIndex uint64, historyTag string) error {
+	marker := encodeMarker(appliedIndex, historyTag)
+	if err := errors.Join(changes.Set(g.keys.index, marker[:8], nil), g.chain.appendBatch(changes, &g.keys, marker)); err != nil {
+		return err
+	}
+	return g.commitUnsynced(changes)
 }
 
 // commitUnsynced must be called through runWrite.
@@ -89,19 +104,15 @@ func (g *groupState) commitUnsynced(changes *pebble.Batch) error {
 	return err
 }
 
-func (g *groupState) updateCache(changes *pebble.Batch) error {
+func (g *groupState) updateCache(changes *pebble.Batch) {
 	values := g.database.values
-	for records := changes.Reader(); ; {
-		kind, key, value, hasRecord, err := records.Next()
-		if !hasRecord {
-			return err
-		}
-		if !bytes.HasPrefix(key, g.keys.prefix) {
+	for _, record := range iterateRecords(changes.Reader(), 0) {
+		if !bytes.HasPrefix(record.key, g.keys.prefix) {
 			continue
 		}
-		switch cached := g.makeCacheKey(key[len(g.keys.prefix):]); kind { //nolint:exhaustive // the others have no known value
+		switch cached := g.makeCacheKey(record.key[len(g.keys.prefix):]); record.kind { //nolint:exhaustive // the others have no known value
 		case pebble.InternalKeyKindSet:
-			values.updateValue(cached, value)
+			values.updateValue(cached, record.value)
 		case pebble.InternalKeyKindRangeDelete:
 			g.invalidateCache()
 		default:

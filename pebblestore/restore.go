@@ -143,6 +143,9 @@ func (g *groupState) ingestLabel(label string) (err error) {
 
 // runExcision calls excise with all keys of the group. An error of excise leaves the database unchanged.
 func (g *groupState) runExcision(excise func(pebble.KeyRange) error) (err error) {
+	if err := g.drainBuffer(); err != nil {
+		return err
+	}
 	// Pebble would flush the group's keys too, but hold up the commits of all groups meanwhile.
 	if flusher := g.database.flusher; g.writtenPosition > flusher.estimateFlushedPosition() {
 		if err := flusher.waitForFlush(g.writtenPosition); err != nil {

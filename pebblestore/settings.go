@@ -20,6 +20,8 @@ const (
 	// The caches and each memtable take these fractions of the memory.
 	cacheDivisor, memtableDivisor      = 8, 128
 	minMemtableBytes, maxMemtableBytes = 32 << 20, 256 << 20
+	// blockCacheDivisor says which fraction of the caches is Pebble's.
+	blockCacheDivisor = 4
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
 	// maxSublevelCount leaves room for the small flushes of many labels.
@@ -66,11 +68,12 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	settings.EnsureDefaults()
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that an ingestion is durable when it returns
 	settings.EventListener = d.watchEvents(*settings.EventListener)
-	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes)) / 2
+	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes))
+	blockCacheBytes := cacheBytes / blockCacheDivisor
 	if settings.Cache == nil {
 		// Pebble reserves each memtable in the cache: those that wait for a flush, and one that it keeps for reuse.
 		reservedBytes := int64(settings.MemTableStopWritesThreshold+1) * int64(settings.MemTableSize)
-		settings.CacheSize = reservedBytes + cacheBytes
+		settings.CacheSize = reservedBytes + blockCacheBytes
 	}
-	return settings, cacheBytes
+	return settings, cacheBytes - blockCacheBytes
 }

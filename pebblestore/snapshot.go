@@ -30,7 +30,12 @@ type view struct {
 }
 
 // Snapshot implements [termraft.StateMachine].
-func (s *Store) Snapshot() (io.WriterTo, error) { return s.openView(s.database.pebble) }
+func (s *Store) Snapshot() (io.WriterTo, error) {
+	if err := s.drainBuffer(); err != nil {
+		return nil, err
+	}
+	return s.openView(s.database.pebble)
+}
 
 func (g *groupState) openView(source *pebble.DB) (v view, err error) {
 	if v.appliedIndex, err = readAppliedIndex(source, &g.keys); err == nil {

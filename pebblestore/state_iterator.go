@@ -12,6 +12,9 @@ import (
 // IterateKeys returns a point-in-time view of the stored keys and values. A store is not watchable by itself, because that would
 // show its keys to remote clients. Embed it in a type whose OpenStateIterator calls this; see [termraft.StateIteratorOpener].
 func (s *Store) IterateKeys(keys termraft.KeySet) (termraft.StateIterator, error) {
+	if err := s.drainBuffer(); err != nil {
+		return nil, err
+	}
 	s.readMutex.RLock()
 	defer s.readMutex.RUnlock()
 	if s.isPartial {

@@ -50,6 +50,9 @@ func (s *Store) NewGroupConfig() termraft.GroupConfig {
 
 // View calls read with a consistent state, which is linearizable after a [termraft.Group.ReadBarrier].
 func (s *Store) View(read func(*Reader) error) (err error) {
+	if err := s.drainBuffer(); err != nil {
+		return err
+	}
 	s.readMutex.RLock()
 	if s.isPartial {
 		s.readMutex.RUnlock()
@@ -91,7 +94,12 @@ func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
 			return err
 		}
 	}
-	if err := s.commitBatch(entries[len(entries)-1].Index); err != nil {
+	if appliedIndex := entries[len(entries)-1].Index; s.batch.isBufferable() {
+		err = s.bufferChanges(s.batch.changes, appliedIndex, s.historyTag)
+	} else {
+		err = s.commitBatch(appliedIndex)
+	}
+	if err != nil {
 		return err
 	}
 	for _, hook := range s.batch.hooks {
@@ -115,6 +123,9 @@ func (s *Store) commitBatch(appliedIndex uint64) error {
 
 // LoadAppliedIndex implements [termraft.PersistentStateMachine].
 func (s *Store) LoadAppliedIndex() (uint64, error) {
+	if err := s.drainBuffer(); err != nil {
+		return 0, err
+	}
 	index, err := readAppliedIndex(s.database.pebble, &s.keys)
 	if err == nil {
 		s.setPartial(index == partialIndex) // another store of the group may have run since NewStore
@@ -184,6 +195,9 @@ func (s *Store) StoreLabel(label string) error {
 	if stored, err := s.LoadLabel(); err != nil || stored == label { // an unchanged label needs no flush
 		return err
 	}
+	if err := s.drainBuffer(); err != nil {
+		return err
+	}
 	if (s.isFreshlyIngested || s.hasLargeStagedSnapshot()) && s.ingestLabel(label) == nil { // a batch may still use the reserve
 		return nil
 	}
@@ -200,6 +214,9 @@ func (s *Store) SetHistoryTag(tag string) { s.historyTag = tag }
 
 // LoadHistoryTag implements [termraft.HistoryTagger].
 func (s *Store) LoadHistoryTag() (string, error) {
+	if err := s.drainBuffer(); err != nil {
+		return "", err
+	}
 	index, indexErr := readAppliedIndex(s.database.pebble, &s.keys)
 	last, chainErr := verifyChain(s.database.pebble, &s.keys)
 	return last.getTag(index), errors.Join(indexErr, chainErr)
