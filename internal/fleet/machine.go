@@ -26,7 +26,7 @@ const (
 	minCreationRate = 10 << 20
 	// localStartDelay lets every process learn time 0 before it comes.
 	localStartDelay = 100 * time.Millisecond
-	// The times before a fixed time 0 at which a machine renews the leases, and takes its idle samples.
+	// The times before a fixed time 0 at which a machine has renewed the leases, and takes its idle samples.
 	renewalLead, sampleLead = 2 * time.Second, time.Second
 )
 
@@ -233,9 +233,10 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 			return fmt.Errorf("%w (logs are in %s)", err, filepath.Join(m.OutputDirectory, "logs"))
 		}
 	}
-	if !isLocal && history.Now() < m.start.Add(-renewalLead) {
+	renewalStart := m.start.Add(-renewalLead - m.Scenario.GetRenewalTime())
+	if !isLocal && history.Now() < renewalStart {
 		m.printProgress("ready; time 0 is in %.1f s", m.start.Sub(history.Now()).Seconds())
-		if err := sleepUntil(ctx, m.start.Add(-renewalLead)); err != nil {
+		if err := sleepUntil(ctx, renewalStart); err != nil {
 			return err
 		}
 		_ = m.runStep(ctx, node.StepRenewLeases, deadline, "setup")

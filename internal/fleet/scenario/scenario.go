@@ -189,6 +189,10 @@ func applyPhaseDefaults(phases []Phase) {
 	}
 }
 
+// GetRenewalTime returns the time over which the workers renew their leases before a fixed time 0. All at once, they would
+// be a burst that the phases do not contain.
+func (s *Scenario) GetRenewalTime() time.Duration { return min(s.Lease.Duration()/5, 6*time.Second) }
+
 // GetDuration returns the total duration of the phases.
 func (s *Scenario) GetDuration() time.Duration {
 	var total time.Duration

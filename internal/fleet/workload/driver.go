@@ -273,9 +273,11 @@ func (d *Driver) Prepare(ctx context.Context) error {
 	return nil
 }
 
-// RenewAllLeases sends an unmeasured renewal for every worker and does not wait for the replies.
+// RenewAllLeases starts a renewal for each worker, at equal intervals over Scenario.GetRenewalTime. It waits for no reply.
 func (d *Driver) RenewAllLeases() {
-	for _, each := range d.selectWorkers(func(*worker) bool { return true }) {
+	workers, start := d.selectWorkers(func(*worker) bool { return true }), time.Now()
+	for index, each := range workers {
+		time.Sleep(time.Until(start.Add(d.scenario.GetRenewalTime() * time.Duration(index) / time.Duration(len(workers)))))
 		d.startOperation(d.newRequest(renewLease, each.group, each.worker, history.Now()))
 	}
 }
