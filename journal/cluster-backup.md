@@ -43,3 +43,18 @@ which they shared with the moves.
 A restore keeps the non-voters, unless `Voters` selects other hosts. A database that is stopped on all its hosts without a snapshot still
 fails the backup, with its name and the remedy. Its log is compacted, and only the program can open it: `Config.OnUnknownGroup` must not be
 called after `Stop`, and has no way to close what it opens. An unbounded snapshot in every `Stop` would cost a copy of each database.
+
+## Many small groups
+
+A backup of 100,000 almost empty groups on 20 hosts took 51 s for 8 MB. Each group cost two streams, each with its own goroutines, timers and
+384 KiB of buffers, and eight groups at a time waited for a sync.
+
+| Option | Result |
+|---|---|
+| More streams at once | Not built. It hides the syncs, but keeps the cost of 200,000 streams, and large groups would store hundreds of snapshots at once |
+| One stream for all groups of a host | Not built. The choice of another source, the second request after a blocked `Snapshot` and the discard record would all be needed twice |
+| Batches of up to 1,024 probes, and of the copies up to 32 KiB, as a fast path | Chosen: 9.6 s in one run, with all 20 hosts on four busy cores |
+
+A batch holds the unchanged answers of single groups, so each copy still follows its own read barrier. Whatever a batch omits takes the earlier
+path: a large group, one without a leader, a blocked snapshot, a silent host. So do all groups before the finalization, with `AllowStale`, and in a
+backup of at most 64 groups. The copy of a database is never batched, because its log says nothing about its size; its probe is.

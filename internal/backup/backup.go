@@ -19,6 +19,8 @@ var ErrDestroyed = errors.New("the group has been destroyed")
 // Request asks a host about its replica of Group.
 type Request struct {
 	Group wire.GroupID `json:"group"`
+	// Groups replaces Group in a batch; see AnswerBatch. It ascends.
+	Groups []wire.GroupID `json:"groups,omitempty"`
 	// Incarnation is that of the host that asks.
 	Incarnation uint64 `json:"incarnation"`
 	// IsProbe asks for a ReplicaState in JSON. Otherwise the answer is a backup of Scope that holds only Group.
@@ -39,6 +41,8 @@ type ReplicaState struct {
 	IsUnreadable bool `json:"unreadable,omitempty"`
 	// HasConflict says that the replica has left its group for good, with entries of which it may have the only copy.
 	HasConflict bool `json:"conflict,omitempty"`
+	// IsSmall, which only a batch sets, says that the replica's copy probably fits MaxBatchedBytes.
+	IsSmall bool `json:"small,omitempty"`
 	// Predecessors is from the last record of the group that the replica's host has received.
 	Predecessors Predecessors `json:"predecessors,omitzero"`
 }
@@ -85,10 +89,15 @@ type Config struct {
 	HandleGroup func(*storage.BackupGroup)
 }
 
-func readState(answer io.ReadCloser) (state ReplicaState, err error) {
+// readState decodes the answer to a probe of group.
+func readState(answer io.ReadCloser, group *Group) (state ReplicaState, err error) {
 	err = errors.Join(json.NewDecoder(answer).Decode(&state), answer.Close())
-	if err == nil && state.Membership == nil {
+	switch {
+	case err != nil:
+	case state.Membership == nil:
 		err = errors.New("its answer has no membership")
+	case slices.Contains(group.Predecessors.Lineages, state.Membership.Lineage):
+		err = errors.New("its replica is that of a destroyed group with this id")
 	}
 	return state, err
 }

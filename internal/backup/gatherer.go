@@ -31,6 +31,8 @@ type Gatherer struct {
 	config Config
 	// silentHosts holds the hosts that a probe has waited for in vain, so that each further group does not wait again.
 	silentHosts sync.Map
+	// failedBatchHosts holds the hosts that get no further batch.
+	failedBatchHosts sync.Map
 }
 
 // plannedGroup is a group on its way into the backup.
@@ -39,6 +41,8 @@ type plannedGroup struct {
 	source source
 	answer io.ReadCloser // nil unless it has been opened
 	err    error
+	// isSmall says that a batch should fetch the copy, and isFetched that answer holds all of it.
+	isSmall, isFetched bool
 }
 
 // Gather writes a backup of groups, which ascend by id. It writes nothing unless each of them has a source.
@@ -55,27 +59,50 @@ func Gather(ctx context.Context, config Config, groups []Group, output io.Writer
 		header.Groups = append(header.Groups, plan[i].ListedGroup)
 	}
 	writer := storage.NewBackupWriter(output, header)
-	for i := range plan {
-		for j := i; j < min(i+maxOpenCopies, len(plan)); j++ {
-			g.openCopy(ctx, &plan[j])
-		}
-		if err = g.copyGroup(ctx, &plan[i], writer); err != nil {
-			err = fmt.Errorf("group %d: %w", plan[i].ID, err)
-			writer.RecordFailure(err)
-			return err
-		}
-		plan[i].answer = nil // frees its buffers
+	getPart := func(start int) []plannedGroup {
+		return plan[min(start, len(plan)):min(start+maxBatchGroups, len(plan))]
+	}
+	fetch := g.fetchSmallGroups(ctx, getPart(0))
+	for start := 0; start < len(plan) && err == nil; start += maxBatchGroups {
+		fetch.Wait()
+		fetch = g.fetchSmallGroups(ctx, getPart(start+maxBatchGroups))
+		err = g.copyGroups(ctx, getPart(start), writer)
+	}
+	cancel()
+	if fetch.Wait(); err != nil {
+		writer.RecordFailure(err)
+		return err
 	}
 	return writer.Finish()
 }
 
+func (g *Gatherer) copyGroups(ctx context.Context, groups []plannedGroup, writer *storage.BackupWriter) error {
+	for i := range groups {
+		for j := i; j < min(i+maxOpenCopies, len(groups)); j++ {
+			g.openCopy(ctx, &groups[j])
+		}
+		if err := g.copyGroup(ctx, &groups[i], writer); err != nil {
+			return fmt.Errorf("group %d: %w", groups[i].ID, err)
+		}
+	}
+	return nil
+}
+
 func (g *Gatherer) planGroups(ctx context.Context, groups []Group) ([]plannedGroup, error) {
 	plan := make([]plannedGroup, len(groups))
+	for i := range groups {
+		plan[i].Group = groups[i]
+	}
+	if g.usesBatches(len(plan)) {
+		g.probeInBatches(ctx, plan)
+	}
 	var probes errgroup.Group
 	probes.SetLimit(maxProbedGroups)
-	for i := range groups {
+	for i := range plan {
 		group := &plan[i]
-		group.Group = groups[i]
+		if group.source.host != 0 {
+			continue
+		}
 		probes.Go(func() error {
 			if group.source, group.err = g.findSource(ctx, &group.Group, nil); group.err != nil {
 				if hasChanged, err := g.relocateGroup(ctx, group); err != nil {
@@ -143,7 +170,7 @@ func (g *Gatherer) copyGroup(ctx context.Context, group *plannedGroup, writer *s
 			g.waitForFirstCopy(ctx, group)
 			copied, err := writer.CopyGroup(group.answer, group.ID, group.source.last, group.PinnedAt, group.LeaderZones)
 			_ = group.answer.Close() // it only ends the stream
-			if group.answer = nil; err == nil {
+			if group.answer, group.isFetched = nil, false; err == nil {
 				copied.SetVoterCount(group.VoterCount)
 				g.config.HandleGroup(&copied)
 				return nil

@@ -28,6 +28,9 @@ func (g *Gatherer) waitForFirstCopy(ctx context.Context, group *plannedGroup) {
 	if group.source.scope == storage.ScopeStaleLog {
 		return // it may have been chosen for entries that no other replica has
 	}
+	if group.isFetched {
+		return
+	}
 	waitCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	var askedHosts []wire.HostID

@@ -64,12 +64,9 @@ func (g *Gatherer) probeReplica(ctx context.Context, group *Group, host wire.Hos
 		return result
 	}
 	request := Request{Group: group.ID, IsProbe: true, AllowStale: g.config.AllowStale}
-	result.ReplicaState, result.err = readState(g.config.Cluster.OpenAnswer(ctx, host, request))
-	switch {
-	case errors.Is(result.err, pull.ErrSourceTimeout):
+	result.ReplicaState, result.err = readState(g.config.Cluster.OpenAnswer(ctx, host, request), group)
+	if errors.Is(result.err, pull.ErrSourceTimeout) {
 		g.silentHosts.Store(host, true)
-	case result.err == nil && slices.Contains(group.Predecessors.Lineages, result.Membership.Lineage):
-		result.err = errors.New("its replica is that of a destroyed group with this id")
 	}
 	return result
 }

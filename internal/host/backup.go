@@ -30,7 +30,7 @@ func (h *Host) startBackupService() {
 			if incarnation := h.getIncarnation(); r.Incarnation != incarnation {
 				return fmt.Errorf("its cluster has incarnation %d, expected %d", incarnation, r.Incarnation)
 			}
-			return h.ReportDamage(r.Group, h.answerBackupRequest(ctx, r, output))
+			return h.answerBackupRequest(ctx, r, output)
 		},
 	}))
 }
@@ -104,7 +104,7 @@ func (c backupCluster) OpenAnswer(ctx context.Context, source wire.HostID, r bac
 	stop := context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
 	go func() {
 		defer stop()
-		writer.CloseWithError(h.ReportDamage(r.Group, h.answerBackupRequest(ctx, r, writer)))
+		writer.CloseWithError(h.answerBackupRequest(ctx, r, writer))
 	}()
 	return reader
 }

@@ -27,14 +27,47 @@ var (
 
 // answerBackupRequest writes this host's answer to the host that gathers a backup.
 func (h *Host) answerBackupRequest(ctx context.Context, r backup.Request, output io.Writer) error {
-	if !r.IsProbe {
-		return h.captureReplica(ctx, r.Group, r.Scope, output)
+	switch {
+	case len(r.Groups) > 0:
+		return h.answerBatch(ctx, r, output)
+	case !r.IsProbe:
+		return h.ReportDamage(r.Group, h.captureReplica(ctx, r.Group, r.Scope, output))
 	}
 	state, err := h.probeReplica(ctx, r)
 	if err != nil {
-		return err
+		return h.ReportDamage(r.Group, err)
 	}
 	return json.NewEncoder(output).Encode(state)
+}
+
+// answerBatch answers only for replicas that serve, so that a leaderless one does not delay the others.
+func (h *Host) answerBatch(ctx context.Context, batch backup.Request, output io.Writer) error {
+	ctx, cancel := context.WithTimeout(ctx, backup.BatchTimeouts*h.config.ElectionTimeout)
+	defer cancel()
+	return backup.AnswerBatch(batch, func(r backup.Request, output io.Writer) error {
+		replica := h.GetReplica(r.Group)
+		if replica == nil || replica.Handle.GetView().Leader == 0 || ctx.Err() != nil {
+			return errNoLeader
+		}
+		if !r.IsProbe {
+			return h.answerBackupRequest(ctx, r, output)
+		}
+		state, err := h.probeServingReplica(ctx, replica)
+		if err != nil {
+			return err
+		}
+		// The log of a database says nothing about the size of its state.
+		state.IsSmall = !replica.Handle.HasDatabase && h.Engine.Storage.IsGroupSmall(r.Group, backup.MaxBatchedBytes)
+		return json.NewEncoder(output).Encode(state)
+	}, output)
+}
+
+// probeServingReplica fails unless replica passes a read barrier, and could store a snapshot.
+func (h *Host) probeServingReplica(ctx context.Context, replica *Replica) (backup.ReplicaState, error) {
+	if err := cmp.Or(replica.passBarrier(ctx), h.getDiskError()); err != nil {
+		return backup.ReplicaState{}, err
+	}
+	return h.buildReplicaState(replica.Handle.ID, replica.Handle.GetView().Membership), nil
 }
 
 // passBarrier also gives the replica's own error, which explains a timeout.
@@ -72,8 +105,10 @@ func (h *Host) probeReplica(ctx context.Context, r backup.Request) (backup.Repli
 	if replica != nil {
 		if view := replica.Handle.GetView(); r.AllowStale && view.Leader == 0 {
 			cause = cmp.Or(view.Err, errNoLeader)
-		} else if cause = cmp.Or(replica.passBarrier(ctx), h.getDiskError()); cause == nil {
-			return h.buildReplicaState(r.Group, replica.Handle.GetView().Membership), nil
+		} else if state, err := h.probeServingReplica(ctx, replica); err == nil {
+			return state, nil
+		} else {
+			cause = err
 		}
 	}
 	// A replica that its protocol has halted still stores a snapshot, unlike one whose state machine has halted.

@@ -158,6 +158,24 @@ func (s *Storage) DescribeLog(ctx context.Context, id wire.GroupID) (LogDescript
 	return LogDescription{capture.BackupGroup, capture.state.Replica, capture.state.Diverged}, nil
 }
 
+// IsGroupSmall reports whether the durable snapshot of a group and its later entries have at most maxBytes. A failed read
+// counts as more.
+func (s *Storage) IsGroupSmall(id wire.GroupID, maxBytes int) bool {
+	snapshot, _, err := s.Log.ReadSnapshot(id)
+	if err != nil && !errors.Is(err, wal.ErrUnavailable) || snapshot.IsCheckpoint || snapshot.Size > uint64(maxBytes) {
+		return false
+	}
+	first, last, totalBytes := snapshot.Position.Index+1, s.Log.GetGroupState(id).LastIndex, int(snapshot.Size)
+	if first > last {
+		return true
+	}
+	entries, err := s.Log.ReadEntries(id, first, last, maxBytes)
+	for i := range entries {
+		totalBytes += entries[i].Size()
+	}
+	return err == nil && uint64(len(entries)) > last-first && totalBytes <= maxBytes
+}
+
 // BackUpGroup writes the durable data of a group, which may be running. It fails instead of writing damaged bytes.
 // export is nil, or replaces the stored snapshot.
 func (s *Storage) BackUpGroup(

@@ -112,7 +112,7 @@ type BackupWriter struct {
 
 // NewBackupWriter writes header to writer. The next call reports any error.
 func NewBackupWriter(writer io.Writer, header BackupHeader) *BackupWriter {
-	w := &BackupWriter{writer: writer, body: make([]byte, maxRecordBodyBytes)}
+	w := &BackupWriter{writer: writer}
 	version := uint32(untaggedVersion)
 	if wire.HasFields(header.visitFields) {
 		version = backupVersion
@@ -167,7 +167,9 @@ func (w *BackupWriter) writeEntries(entries []wire.Entry) error {
 
 func (w *BackupWriter) writeData(payload io.Reader, size uint64) error {
 	for remaining := size; remaining > 0 && w.err == nil; {
-		body := w.body[:min(remaining, maxRecordBodyBytes)]
+		bodySize := int(min(remaining, maxRecordBodyBytes))
+		w.body = slices.Grow(w.body[:0], bodySize)
+		body := w.body[:bodySize]
 		_, w.err = io.ReadFull(payload, body)
 		w.writeRecord(backupRecordData, body)
 		remaining -= uint64(len(body))
