@@ -28,8 +28,6 @@ type placementJob struct {
 	sentMoves         map[wire.GroupID]sentMove
 	// cancellationCounts counts, for each group, the learners that have not caught up in time since one last has.
 	cancellationCounts map[wire.GroupID]int
-	// notifiedGenerations holds the generation of each pending group whose initial voters have been notified.
-	notifiedGenerations map[wire.GroupID]uint64
 }
 
 type jobCommand struct {
@@ -64,33 +62,41 @@ func (a *Agent) maintainPlacement() {
 	if hasCatalogDelta {
 		a.refreshRecords()
 	}
+	hasCatalogDelta = j.isActive && a.maintainPlan() || hasCatalogDelta
 	if !j.isActive {
 		return
 	}
-	hasCatalogDelta = a.maintainPlan() || hasCatalogDelta
+	a.updateAssignments()
 	isTick := a.isDue(j.tickAt)
 	if isTick {
 		j.tickAt = a.scheduleStep(placementTickInterval.ToDuration(a.config.ElectionTimeout))
 		a.probeHosts()
+		a.notifyInitialVoters()
 	}
+	var actions []action
 	if hasCatalogDelta || isTick || !j.monitor.hasSurveyed {
-		a.submitJobCommand(a.listJobActions(isTick))
+		actions = a.listJobActions(isTick)
 	}
+	if j.records.version < j.commandVersion { // they would repeat the previous command
+		actions = nil
+	}
+	changesHost := len(actions) > 0 && actions[0].Kind == actionSetAvailability
+	if j.monitor.hasSurveyed && !changesHost {
+		actions = append(actions, j.schedule.takeAssignments(isTick)...)
+	}
+	a.submitJobCommand(actions)
 }
 
 // listJobActions requests the recorded moves, and returns the next decisions. A change of a host's availability
 // outdates the plan, so it goes first.
 func (a *Agent) listJobActions(isTick bool) []action {
-	a.notifyInitialVoters(isTick)
 	a.requestMoves(isTick)
 	moveCounts := a.countMoves()
 	if actions := a.judgeHosts(moveCounts); len(actions) > 0 || !a.placementJob.monitor.hasSurveyed {
 		return actions
 	}
 	actions := a.listDecommissions()
-	s := &a.placementJob.schedule
-	actions = append(actions, s.assignments[:min(len(s.assignments), maxExchangeReplicas)]...)
-	if s.isOutdated {
+	if a.placementJob.schedule.isOutdated {
 		return actions
 	}
 	return append(actions, a.selectMoves(moveCounts)...)
@@ -112,27 +118,9 @@ func (a *Agent) listDecommissions() (actions []action) {
 	return actions
 }
 
-// notifyInitialVoters makes the assigned hosts enroll, even if the call that created their group has ended.
-func (a *Agent) notifyInitialVoters(shouldRepeat bool) {
-	j := &a.placementJob
-	generations := map[wire.GroupID]uint64{}
-	var hosts []wire.HostID
-	for _, record := range j.records.groups {
-		if record.State == GroupPending && record.VoterCount > 0 {
-			generations[record.ID] = record.Generation
-			if shouldRepeat || j.notifiedGenerations[record.ID] != record.Generation {
-				hosts = append(hosts, record.RequestedVoters...)
-			}
-		}
-	}
-	j.notifiedGenerations = generations
-	a.sendNotices(sortHosts(hosts))
-}
-
-// submitJobCommand drops actions while the plan lacks the previous command, because they would repeat it.
 func (a *Agent) submitJobCommand(actions []action) {
 	j := &a.placementJob
-	if len(actions) == 0 || j.records.version < j.commandVersion {
+	if len(actions) == 0 {
 		return
 	}
 	c := &jobCommand{environment: a.environment}
@@ -151,6 +139,7 @@ func (a *Agent) finishJobCommand() bool {
 		if j.command.Actions[0].Kind == actionDecommission {
 			a.sendNotices(j.state.listHosts())
 		}
+		a.notifyAssignedVoters(j.command.Actions)
 		j.command = nil
 		_, j.commandVersion = j.state.getProgress()
 	}

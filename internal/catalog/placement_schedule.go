@@ -23,6 +23,9 @@ const (
 type schedule struct {
 	// version is that of the records from which the plan was made.
 	version uint64
+	// assignedVersion is that of the state up to which assignments has considered the requested groups, and takenVersion
+	// its value at the last command.
+	assignedVersion, takenVersion uint64
 	// assignments chooses the initial voters of pending groups, and moves holds the unfinished moves of the others.
 	assignments []action
 	moves       []placement.Move
@@ -49,7 +52,7 @@ type execution struct {
 func (a *Agent) refreshRecords() {
 	j := &a.placementJob
 	previous := j.records
-	j.records = j.state.copyRecords(previous.groups)
+	j.records = j.state.copyRecords(&previous)
 	j.refreshAt = a.now + time.Duration(len(j.records.groups))*refreshDelayPerGroup
 	a.observeFormation()
 	j.isActive = j.records.needPlacement()
@@ -66,10 +69,27 @@ func (a *Agent) refreshRecords() {
 		return x.DescribeForPlanner() == y.DescribeForPlanner() && x.Condition == y.Condition ||
 			!hasMoves && x.isSameExceptForSizes(&y)
 	}
-	isSameGroup := func(x, y *GroupRecord) bool { return x == y || !s.removals[x.ID] && isPlannedChange(x, y) }
 	s.isOutdated = s.isOutdated || s.version == 0 || !slices.EqualFunc(previous.hosts, j.records.hosts, isSameHost) ||
-		!slices.EqualFunc(previous.groups, j.records.groups, isSameGroup)
-	s.dropFinishedSteps(j.records.groups)
+		!s.holdsFor(previous.groups, j.records.groups)
+	s.dropFinishedMoves(j.records.groups)
+}
+
+// holdsFor reports whether the plan has foreseen the changes from the records previous to current.
+func (s *schedule) holdsFor(previous, current []*GroupRecord) bool {
+	for _, record := range current {
+		switch {
+		case len(previous) > 0 && previous[0] == record:
+			previous = previous[1:]
+		case len(previous) > 0 && previous[0].ID == record.ID:
+			if s.removals[record.ID] || !isPlannedChange(previous[0], record) {
+				return false
+			}
+			previous = previous[1:]
+		case !record.isLeftToAssigner():
+			return false
+		}
+	}
+	return len(previous) == 0
 }
 
 func (r *HostRecord) isSameExceptForSizes(other *HostRecord) bool {
@@ -85,8 +105,7 @@ func isPlannedChange(previous, current *GroupRecord) bool {
 		return false
 	}
 	isNewMove := current.Move != nil && (previous.Move == nil || *previous.Move != *current.Move)
-	isAssignment := previous.State == GroupPending && previous.RequestedVoters == nil && previous.VoterCount > 0 &&
-		current.State != GroupDestroyed &&
+	isAssignment := previous.needsVoters() && current.State != GroupDestroyed &&
 		current.RequestID == previous.RequestID && current.Generation == previous.Generation+1
 	return isNewMove || isAssignment || slices.Equal(previous.listFutureVoters(), current.listFutureVoters())
 }
@@ -121,6 +140,11 @@ func (a *Agent) maintainPlan() bool {
 	if s.version == j.records.version || !a.isDue(dueAt) {
 		return false
 	}
+	if _, version := j.state.getProgress(); version != j.records.version { // the plan must count what has been assigned since
+		if a.refreshRecords(); !j.isActive {
+			return false
+		}
+	}
 	view := BuildView(j.records.hosts, j.records.groups)
 	continued := s.carryOverMoves(view, j.records.groups, a.isClusterForming())
 	j.plan = placement.MakePlan(view)
@@ -128,7 +152,7 @@ func (a *Agent) maintainPlan() bool {
 	*s = schedule{
 		version: j.records.version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
 		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay, removals: map[wire.GroupID]bool{},
-		execution: continued,
+		execution: continued, assignedVersion: j.records.version,
 	}
 	for _, record := range j.records.groups {
 		if record.Move != nil && record.Move.Add == 0 {
@@ -144,9 +168,7 @@ func (a *Agent) maintainPlan() bool {
 			// A group is created only if it can have all its voters.
 			initialVoters[move.Group] = append(initialVoters[move.Group], move.Add)
 			if len(initialVoters[move.Group]) == record.VoterCount {
-				assignment := record.buildAction(actionAssign)
-				assignment.Voters = sortHosts(initialVoters[move.Group])
-				s.assignments = append(s.assignments, *assignment)
+				s.addAssignment(record, sortHosts(initialVoters[move.Group]))
 			}
 		}
 	}
@@ -177,11 +199,7 @@ func (s *schedule) carryOverMoves(view *placement.View, groups []*GroupRecord, i
 	return next
 }
 
-func (s *schedule) dropFinishedSteps(groups []*GroupRecord) {
-	s.assignments = slices.DeleteFunc(s.assignments, func(a action) bool {
-		record := findGroup(groups, a.Group)
-		return record == nil || !a.matches(record)
-	})
+func (s *schedule) dropFinishedMoves(groups []*GroupRecord) {
 	isWaiting := map[wire.GroupID]bool{}
 	s.moves = slices.DeleteFunc(s.moves, func(move placement.Move) bool {
 		if isWaiting[move.Group] {

@@ -32,16 +32,22 @@ func (c *recentChanges) addChange(record *GroupRecord) {
 	c.list = append(c.list, groupChange{version: record.Version, id: record.ID})
 }
 
-// listCandidates yields those of groups whose records have changed after the version since, and possibly others of them.
-func (c *recentChanges) listCandidates(groups map[wire.GroupID]bool, since uint64) iter.Seq[wire.GroupID] {
+// listChanges returns the changes after the version since, which are all of them unless since precedes baseVersion.
+func (c *recentChanges) listChanges(since uint64) []groupChange {
 	first, _ := slices.BinarySearchFunc(c.list, since+1, func(change groupChange, version uint64) int {
 		return cmp.Compare(change.version, version)
 	})
-	if since < c.baseVersion || len(c.list)-first > len(groups) {
+	return c.list[first:]
+}
+
+// listCandidates yields those of groups whose records have changed after the version since, and possibly others of them.
+func (c *recentChanges) listCandidates(groups map[wire.GroupID]bool, since uint64) iter.Seq[wire.GroupID] {
+	changes := c.listChanges(since)
+	if since < c.baseVersion || len(changes) > len(groups) {
 		return maps.Keys(groups)
 	}
 	return func(yield func(wire.GroupID) bool) {
-		for _, change := range c.list[first:] {
+		for _, change := range changes {
 			if groups[change.id] && !yield(change.id) {
 				return
 			}

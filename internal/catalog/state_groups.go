@@ -62,12 +62,17 @@ func (s *State) indexGroup(record *GroupRecord) {
 	if len(record.DestroyedLineages) > 0 {
 		hosts = append(hosts, allHosts)
 	}
+	indexedHosts := s.hostsByGroup[record.ID]
 	for _, host := range hosts {
+		if slices.Contains(indexedHosts, host) {
+			continue
+		}
 		if s.groupsByHost[host] == nil {
 			s.groupsByHost[host] = map[wire.GroupID]bool{}
 		}
-		if !s.groupsByHost[host][record.ID] && host != allHosts {
-			s.hostsByGroup[record.ID] = append(s.hostsByGroup[record.ID], host)
+		if host != allHosts {
+			indexedHosts = append(indexedHosts, host)
+			s.hostsByGroup[record.ID] = indexedHosts
 		}
 		s.groupsByHost[host][record.ID] = true
 	}

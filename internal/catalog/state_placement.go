@@ -155,28 +155,43 @@ type records struct {
 	groups              []*GroupRecord
 }
 
-// copyRecords takes the order of the groups from those of an earlier copy, unless there are new ones.
-func (s *State) copyRecords(earlier []*GroupRecord) records {
+// copyRecords reads only the groups that have changed since the copy earlier, if recentChanges reaches back to that.
+func (s *State) copyRecords(earlier *records) records {
 	s.mutex.Lock()
-	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports, groups: make([]*GroupRecord, 0, len(s.decodedGroups))}
-	for _, record := range earlier {
-		if current := s.decodedGroups[record.ID]; current != nil {
-			r.groups = append(r.groups, current)
+	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports}
+	var changed, unchanged []*GroupRecord
+	if earlier.version < s.recentChanges.baseVersion || earlier.version == 0 {
+		changed = slices.AppendSeq(changed, maps.Values(s.decodedGroups))
+	} else {
+		unchanged = earlier.groups
+		for _, change := range s.recentChanges.listChanges(earlier.version) {
+			changed = append(changed, s.findRecord(change.id, 0))
 		}
-	}
-	hasNewGroups := len(r.groups) < len(s.decodedGroups)
-	if hasNewGroups {
-		r.groups = slices.AppendSeq(r.groups[:0], maps.Values(s.decodedGroups))
 	}
 	for _, id := range s.hostIDs {
 		r.hosts = append(r.hosts, s.Hosts[id])
 		r.hasStrandedReplicas = r.hasStrandedReplicas || s.Hosts[id].IsDecommissioned && s.replicaCounts[id] > 0
 	}
 	s.mutex.Unlock()
-	if hasNewGroups {
-		slices.SortFunc(r.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
-	}
+	slices.SortFunc(changed, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+	r.groups = mergeGroups(unchanged, changed)
 	return r
+}
+
+// mergeGroups returns the records of earlier with those of changed in their place, and without destroyed groups. All ascend.
+func mergeGroups(earlier, changed []*GroupRecord) []*GroupRecord {
+	merged := make([]*GroupRecord, 0, len(earlier)+len(changed))
+	for _, record := range slices.CompactFunc(changed, func(x, y *GroupRecord) bool { return x.ID == y.ID }) {
+		i, isReplaced := searchGroup(earlier, record.ID)
+		merged, earlier = append(merged, earlier[:i]...), earlier[i:]
+		if isReplaced {
+			earlier = earlier[1:]
+		}
+		if record.State != GroupDestroyed {
+			merged = append(merged, record)
+		}
+	}
+	return append(merged, earlier...)
 }
 
 // needPlacement reports whether the placement job has anything to watch.

@@ -48,13 +48,15 @@ type answer struct {
 
 // findGroup returns the record of id among records, which ascend, or nil.
 func findGroup(records []*GroupRecord, id wire.GroupID) *GroupRecord {
-	i, exists := slices.BinarySearchFunc(records, id, func(r *GroupRecord, id wire.GroupID) int {
-		return cmp.Compare(r.ID, id)
-	})
+	i, exists := searchGroup(records, id)
 	if !exists {
 		return nil
 	}
 	return records[i]
+}
+
+func searchGroup(records []*GroupRecord, id wire.GroupID) (index int, exists bool) {
+	return slices.BinarySearchFunc(records, id, func(r *GroupRecord, id wire.GroupID) int { return cmp.Compare(r.ID, id) })
 }
 
 func (s *State) answerQuery(host wire.HostID, q *query) *answer {

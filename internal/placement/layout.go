@@ -13,7 +13,9 @@ type layout struct {
 	// zones holds the zones that have a destination.
 	zones  ranking[*zone]
 	groups []group
-	plan   Plan
+	// plannedSets is the result of the last assignVoterSets.
+	plannedSets []*voterSet
+	plan        Plan
 }
 
 // host is a Host, whose load is its number of replicas.

@@ -16,6 +16,7 @@ func MakePlan(view *View) Plan {
 	l := newLayout(view, nil)
 	if countHosts(l.hosts, (*host).isStaying) <= maxMeshHostCount {
 		l.addRequiredMoves()
+		l.plan.assigner = l.newLoadAssigner(view)
 		l.balanceLoads()
 	} else {
 		l.plan.compactHosts = l.findCompactHosts()
@@ -30,6 +31,7 @@ func MakePlan(view *View) Plan {
 		for hasMoved := l.approachVoterSets(setLimits) || len(l.plan.Moves) > 0; hasMoved; {
 			hasMoved = l.approachVoterSets(l.assignVoterSets())
 		}
+		l.plan.assigner = l.newSetAssigner()
 	}
 	for _, h := range l.hosts[:len(view.Hosts)] {
 		l.plan.ReplicaCounts = append(l.plan.ReplicaCounts, h.load)

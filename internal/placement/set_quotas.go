@@ -21,13 +21,15 @@ func divideGroups(current []*voterSet, planned *setIndex, hosts []Host) {
 	}
 	for _, set := range current {
 		groupCounts[set.voterCount] += len(set.groups)
-		planned.getSet(set.voterCount, set.hosts).groups = set.groups
+		same := planned.getSet(set.voterCount, set.hosts)
+		same.groups, same.groupCount = set.groups, len(set.groups)
 	}
 	for _, voterCount := range slices.Sorted(maps.Keys(groupCounts)) {
 		setQuotas(targetsByCount[voterCount], groupCounts[voterCount], hosts)
 	}
 	// From here on, groups holds the groups that have no voterSet yet, and quota counts those that the set still takes.
 	for _, set := range targets {
+		set.groupCount = set.quota
 		set.takeGroups(set)
 	}
 	sources := slices.DeleteFunc(slices.Clone(planned.sets), func(set *voterSet) bool { return len(set.groups) == 0 })
@@ -64,7 +66,7 @@ func setQuotas(sets []*voterSet, groupCount int, hosts []Host) {
 		weight := set.shareCount * groupCount
 		tolerance := weight / shareCount / quotaToleranceDivisor
 		set.minQuota, set.maxQuota = weight/shareCount-tolerance, (weight+shareCount-1)/shareCount+tolerance
-		set.quota = min(len(set.groups), set.maxQuota)
+		set.quota = min(set.groupCount, set.maxQuota)
 		if !slices.ContainsFunc(set.hosts, isClosed) {
 			set.quota = max(set.quota, set.minQuota)
 			open = append(open, set)

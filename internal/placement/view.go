@@ -141,4 +141,5 @@ type Plan struct {
 	// compactHosts holds, for each host that stays and has at most scatteredPeerCount peers, the hosts of its voter sets.
 	// It is empty in a small cluster.
 	compactHosts map[wire.HostID][]wire.HostID
+	assigner     assigner
 }

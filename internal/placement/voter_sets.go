@@ -26,6 +26,8 @@ type voterSet struct {
 	groups     []*group
 	// shareCount counts the shares that have the set, and quota is the number of groups that it should have.
 	shareCount, quota int
+	// groupCount is the number of groups that have the set: before divideGroups now, and after it as planned.
+	groupCount int
 	// minQuota and maxQuota are the quotas that the tolerance allows.
 	minQuota, maxQuota int
 }
@@ -76,17 +78,20 @@ func (l *layout) assignVoterSets() []int {
 	}
 	problem := l.describeShareProblem(current.sets, maxSetsPerHost)
 	assignGroups := func(candidates []*voterSet) layoutCost {
-		divideGroups(current.sets, problem.placeShares(candidates, l.hosts), problem.hosts)
+		planned := problem.placeShares(candidates, l.hosts)
+		divideGroups(current.sets, planned, problem.hosts)
+		l.plannedSets = planned.sets
 		return l.computeCost((*group).isInVoterSets, problem.setLimits)
 	}
 	// Which hosts are left over is arbitrary, and may come out differently while their shares are moving. So the sets
 	// that have the most groups stay as they are, unless the disjoint ones are really better.
 	keptCost := assignGroups(problem.listCandidates(current.sets, problem.getSetLimit))
-	keptSets := make([][]*host, len(l.groups))
+	keptSets, keptPlannedSets := make([][]*host, len(l.groups)), l.plannedSets
 	for i := range l.groups {
 		keptSets[i] = l.groups[i].voterSet
 	}
 	if !assignGroups(l.listDisjointCandidates(current.sets, problem)).isLowerThan(keptCost) {
+		l.plannedSets = keptPlannedSets
 		for i := range l.groups {
 			l.groups[i].voterSet = keptSets[i]
 		}
