@@ -170,6 +170,10 @@ func (a *Agent) fillRebuiltCatalog() {
 	} else if c.CatalogLineage = s.summary.Latest.Lineage; stamp.Lineage != 0 {
 		if c.Actions = s.state.listLossDeclarations(f.request.LostHosts); len(c.Actions) == 0 {
 			f.isFinished = true
+			// An empty host asks for these before the catalog has answered this one, and would join although it was lost.
+			for _, host := range f.request.LostHosts {
+				a.storePeer(new(s.state.getHost(host)))
+			}
 			f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
 			return
 		}

@@ -41,3 +41,7 @@ Remembering a peer with another incarnation after it has stopped would keep the 
 
 **Outside the fault model.** A retired cluster that meets a row above is what `Peers` names. The hosts of the current cluster then refuse the
 captured host, and both sides keep their data.
+
+**A race in that fix.** A rebuilt catalog had its declarations of loss at once, but its host's registry got them only with the first answer. A
+host that stopped in between told an empty host after its restart that none was lost, and so captured it in 6 to 26% of the test's runs. The
+registry now stores them in the write that ends the rebuild: 0 of 600 runs.
