@@ -53,7 +53,7 @@ A backup of 100,000 almost empty groups on 20 hosts took 51 s for 8 MB. Each gro
 |---|---|
 | More streams at once | Not built. It hides the syncs, but keeps the cost of 200,000 streams, and large groups would store hundreds of snapshots at once |
 | One stream for all groups of a host | Not built. The choice of another source, the second request after a blocked `Snapshot` and the discard record would all be needed twice |
-| Batches of up to 1,024 probes, and of the copies up to 32 KiB, as a fast path | Chosen: 9.6 s in one run, with all 20 hosts on four busy cores |
+| Batches of up to 1,024 probes, and of the copies up to 32 KiB, as a fast path | Chosen: 3.3, 3.5 and 3.8 s on six cores, against 49 to 52. The p99 of a light load rises from 10 to 14 ms to 148 to 254 ms for those seconds |
 
 A batch holds the unchanged answers of single groups, so each copy still follows its own read barrier. Whatever a batch omits takes the earlier
 path: a large group, one without a leader, a blocked snapshot, a silent host. So do all groups before the finalization, with `AllowStale`, and in a
