@@ -108,7 +108,8 @@ func (g *Group) StepDown(ctx context.Context) error {
 }
 
 // TransferLeadership makes the voter on target the leader. It works on any replica, and has the time bound of
-// [Group.Propose]. Leader balancing does not undo it.
+// [Group.Propose]. Leader balancing does not undo it. It fails with [ErrInvalidChange] if target is draining or has no
+// working disk, and stays so for half an election timeout.
 func (g *Group) TransferLeadership(ctx context.Context, target HostID) error {
 	call := g.fenceByHandle(g.newRequest(request.KindTransfer))
 	call.Argument = uint64(target)

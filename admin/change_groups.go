@@ -64,7 +64,9 @@ func (h *handler) changeGroups(ctx context.Context, c *change, result *ChangeRes
 		}
 	}
 	changeTargets(targets, func(t *target) error {
-		if t.err != nil || t.isUnchanged && !c.changesMembers() {
+		// A leader that no transfer has chosen would lose its group to the balancer.
+		needsPin := c.action == ActionTransfer && t.group.Status().Leader == c.host
+		if t.err != nil || t.isUnchanged && !c.changesMembers() && !needsPin {
 			return t.err
 		}
 		return h.changeGroup(ctx, c, t)

@@ -10,6 +10,7 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/diagnosis/diagnosistest"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 func expectSuccess(t *testing.T, host *termraft.Host, target, expectedGroups string) {
@@ -36,6 +37,21 @@ func expectMembers(t *testing.T, host *termraft.Host, group int, expected string
 	if members != expected {
 		t.Fatalf("group %d has members %s, expected %s", group, members, expected)
 	}
+}
+
+func TestTransferOfAllGroupsAlsoKeepsThoseThatTheHostLed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupCount = 9
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[diagnosistest.Machine]{
+			HostCount: 3, GroupCount: groupCount, NewStateMachine: func() diagnosistest.Machine { return diagnosistest.Machine{} },
+		})
+		time.Sleep(20 * time.Second)
+		expectJSON[ChangeResult](t, cluster.GetHost(1), http.MethodPost, "/api/transfer?groups=all&host=2", http.StatusOK)
+		time.Sleep(20 * time.Second)
+		if count := cluster.GetHost(2).Stats().Leaders; count != groupCount {
+			t.Errorf("host 2 leads %d groups, expected %d", count, groupCount)
+		}
+	})
 }
 
 func TestLeadershipChanges(t *testing.T) {

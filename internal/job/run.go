@@ -62,9 +62,7 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status, ha
 // watchStop reports a run that is not done soon after its cancellation. It returns once done is closed.
 func (s *Supervisor) watchStop(job Job, run *Run, status *Status, done <-chan struct{}) {
 	s.setState(status, Stopping)
-	select {
-	case <-done:
-	case <-time.After(stuckTimeout.ToDuration(s.config.ElectionTimeout)):
+	if !waitUntilDone(done, stuckTimeout.ToDuration(s.config.ElectionTimeout), time.After) {
 		s.setState(status, Stuck)
 		s.config.Counters.Stuck.Add(1)
 		s.addFaulty(1)
@@ -74,6 +72,22 @@ func (s *Supervisor) watchStop(job Job, run *Run, status *Status, done <-chan st
 		s.addFaulty(-1)
 		s.config.Counters.Stuck.Add(-1)
 	}
+}
+
+// timeoutSteps is the number of timers of which waitUntilDone makes its timeout.
+const timeoutSteps = 6
+
+// waitUntilDone reports whether done is closed within timeout. A pause of the process ends only one of its timers, so that
+// little of the pause counts against a job that could not run either.
+func waitUntilDone(done <-chan struct{}, timeout time.Duration, startTimer func(time.Duration) <-chan time.Time) bool {
+	for range timeoutSteps {
+		select {
+		case <-done:
+			return true
+		case <-startTimer(timeout / timeoutSteps):
+		}
+	}
+	return false
 }
 
 // execute runs function as one of the run's goroutines, which goroutineCount already includes.

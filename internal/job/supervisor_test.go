@@ -169,3 +169,15 @@ func TestDetachedRunFollowsTheReplicaWithoutARefresh(t *testing.T) {
 		}
 	})
 }
+
+func TestPauseOfTheProcessDoesNotMakeARunStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause, runTime = time.Minute, 50 * time.Millisecond
+		resumedAt, done := time.Now().Add(pause), make(chan struct{})
+		time.AfterFunc(pause+runTime, func() { close(done) })
+		startTimer := func(delay time.Duration) <-chan time.Time { return time.After(max(delay, time.Until(resumedAt))) }
+		if !waitUntilDone(done, 3*time.Second, startTimer) {
+			t.Errorf("a run that needs %v after a pause of %v is stuck", runTime, pause)
+		}
+	})
+}

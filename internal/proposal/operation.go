@@ -20,6 +20,8 @@ type operation struct {
 	lastSequence uint64
 	// requestedTerm is the term whose leader was last asked for the transfer or the check. Housekeeping clears it.
 	requestedTerm uint64
+	// isDeferred says that a transfer has not begun, because its target has been ineligible since the call.
+	isDeferred bool
 	// hasSeenOtherLeader says that a transfer has asked a leader other than its target, whose handover pins the target.
 	hasSeenOtherLeader bool
 	// Every read request of pinTerm from pinSequence on asks the leader to pin itself.
@@ -35,6 +37,9 @@ func (t *Tracker) addOperation(call *request.Request) {
 		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, t.id))
 	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
 		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, t.id))
+	case call.Kind == request.KindTransfer && t.raft.IsIneligibleSuccessor(wire.HostID(call.Argument)):
+		t.supersedeTransfers(call)
+		t.operations.Push(operation{request: call, isDeferred: true})
 	case call.Kind == request.KindSnapshot || call.BeginAttempt(t.host.Environment.Now):
 		t.supersedeTransfers(call)
 		index := min(t.group.AppliedIndex.Load(), cmp.Or(call.Argument, math.MaxUint64))
@@ -73,6 +78,9 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 			return true
 		}
 	case request.KindTransfer:
+		if o.isDeferred && !t.beginDeferredTransfer(o) {
+			return !call.IsDone()
+		}
 		if t.advanceTransfer(o) {
 			return true
 		}
@@ -106,6 +114,18 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 	t.host.PublishView(t.id)
 	call.Complete(position, nil, nil)
 	return false
+}
+
+// beginDeferredTransfer reports whether o has begun. It waits for a while, because the target's drain may just have ended.
+func (t *Tracker) beginDeferredTransfer(o *operation) bool {
+	call, e := o.request, t.host.Environment
+	if !t.raft.IsIneligibleSuccessor(wire.HostID(call.Argument)) {
+		o.isDeferred = !call.BeginAttempt(e.Now)
+	} else if e.Now-call.StartedAt >= e.ElectionTimeout/2 {
+		call.Abort(fmt.Errorf("%w: host %d takes no leadership, because it is draining, or its disk is full or fails",
+			request.ErrInvalidChange, call.Argument))
+	}
+	return !o.isDeferred
 }
 
 // advanceTransfer reports whether o has yet to finish. If the target leads already, only an answer shows that it has

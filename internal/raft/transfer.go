@@ -40,6 +40,19 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 	}
 }
 
+// IsIneligibleSuccessor reports whether host does not lead the group, and is known to refuse a transfer because of its priority.
+func (r *Replica) IsIneligibleSuccessor(host wire.HostID) bool {
+	if host == r.GetLeader() {
+		return false
+	}
+	if host == r.environment.Host {
+		return r.environment.Priority == wire.PriorityIneligible
+	}
+	return slices.ContainsFunc(r.links, func(link *Link) bool {
+		return link.Host == host && link.isAnswering() && link.Priority == wire.PriorityIneligible
+	})
+}
+
 // GetLeaderCommit returns the leader's commit index, or zero if no leader answers. Unlike the replica's own, it follows
 // the group's traffic while the replica catches up.
 func (r *Replica) GetLeaderCommit() uint64 {

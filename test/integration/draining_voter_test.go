@@ -1,8 +1,11 @@
 package termraft_test
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // beginDrainOfNeededHost leaves host draining, and waits until its peers know that. Drain times out on a sole voter.
@@ -55,5 +58,21 @@ func TestHealthyVoterIsNotRemovedWhileAFollowerDrains(t *testing.T) {
 		requireNoError(t, c.GetHost(2).Drain(t.Context()))
 		time.Sleep(electionTimeout)
 		expectTrue(t, leader.RemoveMember(t.Context(), 3) != nil, "RemoveMember succeeded")
+	})
+}
+
+func TestTransferToADrainedHostNamesTheDrain(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		leader := c.setLeader(1)
+		requireNoError(t, c.GetHost(2).Drain(t.Context()))
+		time.Sleep(electionTimeout)
+		for _, caller := range listHosts(1, 3) {
+			err := c.getReplica(caller).TransferLeadership(newTimeout(t, electionTimeout), 2)
+			expectError(t, err, termraft.ErrInvalidChange)
+			expectMessage(t, err, "host 2", "draining")
+			expectTrue(t, !errors.Is(err, termraft.ErrOutcomeUnknown), "the outcome on host %d is unknown: %v", caller, err)
+		}
+		time.AfterFunc(electionTimeout/10, c.GetHost(2).Undrain)
+		requireNoError(t, leader.TransferLeadership(t.Context(), 2))
 	})
 }
