@@ -234,6 +234,7 @@ func (r *GroupRecord) describeFormation() placement.Group {
 func chargeUnreportedReplicas(view *placement.View, conditions map[wire.HostID]*placement.Condition) {
 	type usage struct{ replicaCount, totalBytes int64 }
 	usages := make(map[wire.HostID]usage, len(conditions))
+	unlistedSizes := map[wire.HostID][]int64{}
 	for i := range view.Groups {
 		g := &view.Groups[i]
 		for _, hosts := range [...][]wire.HostID{g.Voters, g.NonVoters} {
@@ -241,11 +242,32 @@ func chargeUnreportedReplicas(view *placement.View, conditions map[wire.HostID]*
 				usages[host] = usage{usages[host].replicaCount + 1, usages[host].totalBytes + g.ReplicaBytes}
 			}
 		}
+		for _, host := range listHostsWithUnlistedReplica(g, conditions) {
+			unlistedSizes[host] = append(unlistedSizes[host], g.ReplicaBytes)
+		}
 	}
 	for i := range view.Hosts {
 		h := &view.Hosts[i]
 		if u := usages[h.ID]; h.HasSpaceLimit && u.replicaCount > int64(conditions[h.ID].ReplicaCount) {
-			h.SpareBytes -= (u.replicaCount - int64(conditions[h.ID].ReplicaCount)) * (u.totalBytes / u.replicaCount)
+			gainedCount, sizes, largeBytes := u.replicaCount-int64(conditions[h.ID].ReplicaCount), unlistedSizes[h.ID], int64(0)
+			slices.Sort(sizes)
+			for _, size := range sizes[max(int64(len(sizes))-gainedCount, 0):] {
+				largeBytes += size
+			}
+			h.SpareBytes -= max(gainedCount*(u.totalBytes/u.replicaCount), largeBytes)
 		}
 	}
+}
+
+// listHostsWithUnlistedReplica returns the voters whose reports do not list g as large, if at least half of them do. A
+// report does not name every replica that it covers, but such a voter has probably gained g since.
+func listHostsWithUnlistedReplica(g *placement.Group, conditions map[wire.HostID]*placement.Condition) []wire.HostID {
+	isListedBy := func(host wire.HostID) bool { return conditions[host] != nil && conditions[host].ListsSize(g.ID) }
+	if !slices.ContainsFunc(g.Voters, isListedBy) {
+		return nil
+	}
+	if hosts := slices.DeleteFunc(slices.Clone(g.Voters), isListedBy); 2*len(hosts) <= len(g.Voters) {
+		return hosts
+	}
+	return nil
 }

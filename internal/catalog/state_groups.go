@@ -101,7 +101,7 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 	}
 	if len(replicas) == len(enrollment.Voters) {
 		record.State = GroupCreated
-		record.Members = Members{Lineage: record.drawLineage(random), Term: term, Voters: enrollment.Voters}
+		record.Members = Members{Lineage: record.drawLineage(random, s.rules), Term: term, Voters: enrollment.Voters}
 		record.Replicas = replicas
 		if record.RequestID == 0 {
 			record.VoterCount = enrollment.VoterCount
@@ -281,11 +281,18 @@ func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
 		})
 }
 
-// drawLineage returns a lineage that cannot be taken for a recovery of the last destroyed group with this id.
-func (r *GroupRecord) drawLineage(random *rand.Rand) uint64 {
-	for destroyed := r.DestroyedLineages; ; {
+// maxAvoidedLineages leaves at least half of all counters to a new lineage.
+const maxAvoidedLineages = 250
+
+// drawLineage returns a lineage that cannot be taken for a recovery of one of the last destroyed groups with this id.
+func (r *GroupRecord) drawLineage(random *rand.Rand, rules versioning) uint64 {
+	avoidedCount := 1
+	if rules.hasProtocol6Rules() {
+		avoidedCount = maxAvoidedLineages
+	}
+	for avoided := r.DestroyedLineages[max(len(r.DestroyedLineages)-avoidedCount, 0):]; ; {
 		lineage := random.Uint64() | 1
-		if len(destroyed) == 0 || !wire.AreRelatedByRecovery(lineage, destroyed[len(destroyed)-1]) {
+		if !slices.ContainsFunc(avoided, func(destroyed uint64) bool { return wire.AreRelatedByRecovery(lineage, destroyed) }) {
 			return lineage
 		}
 	}

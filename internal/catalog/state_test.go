@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -182,5 +183,20 @@ func TestOnlyAHostWithoutGroupsIsVacated(t *testing.T) {
 		if f.submitAction(&action{Kind: actionVacate, Host: host}); f.Hosts[host].IsVacated != expected {
 			t.Errorf("IsVacated of host %d is %t, expected %t", host, !expected, expected)
 		}
+	}
+}
+
+func TestNewLineageIsUnrelatedToEveryDestroyedOne(t *testing.T) {
+	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+	earlier := newRandom().Uint64() - 1<<wire.LineageCounterShift
+	record := GroupRecord{DestroyedLineages: []uint64{earlier, earlier + 1<<63}}
+	if lineage := record.drawLineage(newRandom(), versioning{Rules: protocol6Rules}); wire.AreRelatedByRecovery(lineage, earlier) {
+		t.Errorf("lineage %x looks like a recovery of the destroyed %x", lineage, earlier)
+	}
+	if lineage := record.drawLineage(newRandom(), versioning{Rules: protocol5Rules}); lineage != newRandom().Uint64()|1 {
+		t.Errorf("lineage %x differs from the one that the previous release draws", lineage)
+	}
+	for random := newRandom(); len(record.DestroyedLineages) < 2000; { // the counters do not run out
+		record.DestroyedLineages = append(record.DestroyedLineages, record.drawLineage(random, versioning{Rules: protocol6Rules}))
 	}
 }

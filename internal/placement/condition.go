@@ -98,6 +98,12 @@ func (c *Condition) GetReplicaBytes(group wire.GroupID) int64 {
 	return c.MeanBytes
 }
 
+// ListsSize reports whether Sizes has the replica of group.
+func (c *Condition) ListsSize(group wire.GroupID) bool {
+	_, isListed := slices.BinarySearchFunc(c.Sizes, ReplicaSize{Group: group}, compareGroups)
+	return isListed
+}
+
 // IsHalted reports whether Halted lists group.
 func (c *Condition) IsHalted(group wire.GroupID) bool {
 	_, isListed := slices.BinarySearch(c.Halted, group)

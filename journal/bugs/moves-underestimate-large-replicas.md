@@ -10,7 +10,8 @@
 - **Cost:** With uneven groups, a host reports more often, and a report can take about 10 KB instead of 1 KB.
 - **Tests:** `TestReplicasFarAboveTheMeanAreReported`, `TestReplicasOfEqualSizeKeepAReportSmall`.
 - **Open:** Replicas beyond the 256 still count with the mean: `TestHundredsOfLargeReplicasAreNotUnderestimated` is expected to fail.
-  A finished move is also charged at its destination's mean size until that host's next report, since a report does not name every replica
-  that it covers: `TestFinishedMoveIsChargedWithTheSizeOfItsGroup` is expected to fail.
+- **Second fix:** A finished move was charged at its destination's mean size until that host's next report, since a report does not name every
+  replica that it covers. A host that has gained replicas is now charged for as many of the groups that half of their voters list as large, and it does
+  not: `TestFinishedMoveIsChargedWithTheSizeOfItsGroup`. A group that gains most of its voters between two reports is still charged at the mean.
 - **Rejected:** Counting every unlisted replica as the largest of them would block repairs of small groups that fit. A list without a
   limit could exceed the size of a catalog command.
