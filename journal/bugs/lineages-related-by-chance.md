@@ -47,8 +47,10 @@ collision, `TestUpgradedClusterContinuesOnlyItsOwnGroups`, `TestAdjacentCounters
 
 **A safe refusal.** A replica from before an earlier release's recovery outlasts the destruction (`TestForgottenGroupWithANearbyLineageIsKept`).
 
-**Open,** with the data kept. A catalog that has forgotten the current group rejects its report if its counter
-follows that of a destroyed one (`TestNewLineageIsUnrelatedToEveryDestroyedOne`); this effect was found by reading the code.
+**The draw.** A catalog that has forgotten the current group rejects its report if its counter follows that of a destroyed one; this effect was
+found by reading the code. Under the rules of protocol version 6, a new lineage therefore avoids the last 250 destroyed ones
+(`TestNewLineageIsUnrelatedToEveryDestroyedOne`). It remains possible, with the data kept, for an id with more destructions, or one that was last
+created before the finalization.
 
 ## Third fix: the database
 

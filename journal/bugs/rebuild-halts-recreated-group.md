@@ -16,6 +16,4 @@ The replay omits such a destroyed lineage. No rule for applying a command change
 
 **Test.** `TestImportOmitsADestroyedLineageThatWouldRejectTheLiveOne`.
 
-**Still open.** The draw itself is unchanged (`TestNewLineageIsUnrelatedToEveryDestroyedOne`, expected to fail). It runs when a command
-is applied, so hosts of two releases would diverge, and about 500 destroyed lineages leave no unrelated one. From reading, a `recover` of
-a leftover replica of such an earlier group could be taken for a recovery of the live one.
+**The draw** has [changed since](lineages-related-by-chance.md), under the rules of protocol version 6.
