@@ -71,6 +71,12 @@ var metrics = []metric{
 	{"Allocations per commit, all hosts", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.Allocations }) / m.getCommitRate()
 	}, false, false},
+	{"Allocated bytes per commit, all hosts", func(m *measurement) float64 {
+		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.AllocatedBytes }) / m.getCommitRate()
+	}, false, false},
+	{"Garbage collections, all hosts", func(m *measurement) float64 {
+		return m.sumHosts(func(r host.Result) float64 { return r.Usage.CollectionCount })
+	}, false, false},
 	{"Dirtied or directly written, MiB/s", func(m *measurement) float64 {
 		return m.sumPerSecond(func(r host.Result) float64 { return r.Usage.WrittenBytes }) / (1 << 20)
 	}, false, false},

@@ -25,6 +25,8 @@ type Usage struct {
 	SystemSeconds   float64
 	ContextSwitches float64
 	Allocations     float64
+	AllocatedBytes  float64
+	CollectionCount float64
 	WrittenBytes    float64
 	// LoopSeconds is the working time of the event loop, or 0 if the system does not measure it.
 	LoopSeconds float64
@@ -56,6 +58,8 @@ func (s *Service) measureUsage() (usage Usage, err error) {
 	usage.SystemSeconds -= before.SystemSeconds
 	usage.ContextSwitches -= before.ContextSwitches
 	usage.Allocations -= before.Allocations
+	usage.AllocatedBytes -= before.AllocatedBytes
+	usage.CollectionCount -= before.CollectionCount
 	usage.WrittenBytes -= before.WrittenBytes
 	usage.MachineSeconds -= before.MachineSeconds
 	return usage, errors.Join(beforeErr, err)
@@ -93,13 +97,18 @@ func readProcessUsage() (Usage, error) {
 	if err != nil {
 		return Usage{}, err
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/tiny/allocs:objects"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:objects"}, {Name: "/gc/heap/tiny/allocs:objects"},
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
 	return Usage{
 		UserSeconds:       time.Duration(resources.Utime.Nano()).Seconds(),
 		SystemSeconds:     time.Duration(resources.Stime.Nano()).Seconds(),
 		ContextSwitches:   float64(resources.Nvcsw + resources.Nivcsw),
 		Allocations:       float64(samples[0].Value.Uint64() + samples[1].Value.Uint64()),
+		AllocatedBytes:    float64(samples[2].Value.Uint64()),
+		CollectionCount:   float64(samples[3].Value.Uint64()),
 		WrittenBytes:      float64(resources.Oublock) * 512,
 		MachineSeconds:    machineSeconds,
 		PeakResidentBytes: peakKiB * 1024,
