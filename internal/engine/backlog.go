@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/prefetch"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 )
@@ -19,10 +20,19 @@ const backlogQuantumBytes = 4 << 10
 
 // backlog holds the calls that have left the inbox and wait for a later pass of the loop.
 type backlog struct {
-	waiting *admission.FairQueue[*task.Group, loop.Submission] // nil once it has been empty for an election timeout
+	waiting *admission.FairQueue[*task.Group, waitingCall] // nil once it has been empty for an election timeout
 	usedAt  time.Duration
 	intake  admission.Intake
 }
+
+// waitingCall repeats the start of its request, which has left the CPU cache by its turn.
+type waitingCall struct {
+	loop.Submission
+	startedAt time.Duration
+}
+
+// prefetchDistance is the number of arrivals by which the loads of their requests run ahead.
+const prefetchDistance = 8
 
 // selectPass returns the calls of the next pass, in the array of arrivals.
 func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop.Submission, maxCount int) []loop.Submission {
@@ -33,22 +43,24 @@ func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop
 		return arrivals
 	}
 	if b.usedAt = now; b.waiting == nil {
-		b.waiting = &admission.FairQueue[*task.Group, loop.Submission]{QuantumBytes: backlogQuantumBytes}
+		b.waiting = &admission.FairQueue[*task.Group, waitingCall]{QuantumBytes: backlogQuantumBytes}
 	}
-	for _, submission := range arrivals {
-		priority, _ := submission.Request.GetFlow()
-		b.waiting.Push(priority, submission.Group, submission, submission.Request.GetBatchSize())
+	for i, submission := range arrivals {
+		prefetch.LoadValue(arrivals[min(i+prefetchDistance, len(arrivals)-1)].Request)
+		call := submission.Request
+		priority, _ := call.GetFlow()
+		b.waiting.Push(priority, submission.Group, waitingCall{submission, call.StartedAt}, call.GetBatchSize())
 	}
 	clear(arrivals)
 	selected := arrivals[:0]
-	b.waiting.FilterWhile(func() bool { return len(selected) < maxCount }, func(next loop.Submission) bool {
+	b.waiting.FilterWhile(func() bool { return len(selected) < maxCount }, func(next waitingCall) bool {
 		call := next.Request
 		// An old proposal would be appended, and then time out. Enough calls remain for the backlog to last.
-		isLate := now-call.StartedAt > electionTimeout && b.waiting.GetLength() > 2*maxPassSubmissions
+		isLate := now-next.startedAt > electionTimeout && b.waiting.GetLength() > 2*maxPassSubmissions
 		if isLate && call.Kind == request.KindPropose && call.Fence == 0 {
 			call.Abort(request.ErrOverloaded)
 		} else {
-			selected = append(selected, next)
+			selected = append(selected, next.Submission)
 		}
 		return false
 	})

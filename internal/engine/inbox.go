@@ -121,6 +121,16 @@ func (buffer *inputBuffer) reset(now time.Duration) {
 	}
 }
 
+// copyFrame returns a copy of data in the arena. The earlier frames stay in the array that they refer to, so a full arena is
+// replaced without its content.
+func (buffer *inputBuffer) copyFrame(data []byte) []byte {
+	if len(buffer.arena)+len(data) > cap(buffer.arena) {
+		buffer.arena = make([]byte, 0, min(2*cap(buffer.arena), maxInboxFrameBytes)+len(data))
+	}
+	buffer.arena = append(buffer.arena, data...)
+	return buffer.arena[len(buffer.arena)-len(data):]
+}
+
 func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
 	receivedAt := b.getTime()
 	limit := maxInboxFrameBytes
@@ -135,9 +145,8 @@ func (b *inbox) postFrame(from wire.HostID, lane wire.Lane, data []byte) {
 		frame := loop.Frame{
 			Peer: from, Lane: lane, Data: data, IsOwned: len(data) >= transport.OwnedFrameBytes, ReceivedAt: receivedAt,
 		}
-		if start := len(buffer.arena); !frame.IsOwned {
-			buffer.arena = append(buffer.arena, data...)
-			frame.Data = buffer.arena[start:]
+		if !frame.IsOwned {
+			frame.Data = buffer.copyFrame(data)
 		}
 		buffer.frameBytes += len(data)
 		buffer.input.Frames = append(buffer.input.Frames, frame)

@@ -24,20 +24,25 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// releaseFrameBuffer frees the buffer of a burst if the log is quiet, and one that is much larger than the last frame, as
-// after a relocation. It never waits for Write.
+// releaseFrameBuffer frees the buffer of a burst if the log is quiet, and one that is much larger than every frame since
+// the previous call, as after a relocation. It never waits for Write.
 func (l *Log) releaseFrameBuffer() {
+	if !l.writeMutex.TryLock() {
+		return
+	}
+	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	isQuiet := l.reclamation.isQuiet
+	hasOldFile := slices.ContainsFunc(l.overlap.spare, func(p *PendingWrite) bool { return p.written.file != l.getNewestFile() })
 	l.mutex.Unlock()
-	if l.writeMutex.TryLock() {
-		defer l.writeMutex.Unlock()
-		if size := cap(l.frameBuffer); isQuiet && size > maxQuietBufferBytes || size > 4*len(l.frameBuffer) {
-			l.frameBuffer, l.copies.buffer = nil, nil
-		}
-		if len(l.overlap.pending) == 0 && l.writeOffset > 0 { // otherwise an abandoned write may still run
-			l.overlap.closeSpareWrites()
-		}
+	size := int64(cap(l.frameBuffer))
+	isSurplus := isQuiet && size > maxQuietBufferBytes || size > 8*l.peakFrameBytes
+	if l.peakFrameBytes = int64(len(l.frameBuffer)); isSurplus {
+		l.frameBuffer, l.copies.buffer = nil, nil
+	}
+	// After a failure, an abandoned write may still run.
+	if (isQuiet || isSurplus || hasOldFile) && len(l.overlap.pending) == 0 && l.writeOffset > 0 {
+		l.overlap.closeSpareWrites()
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 // groupStateBytes is what a group's hard state, base and commit index count for in live bytes.
 const groupStateBytes = 64
 
+// maxDoubledExtentCount is the length up to which a group's array of extents grows by doubling.
+const maxDoubledExtentCount = 64 << 10
+
 // location says where a record is stored. The zero value means none.
 type location struct {
 	offset   uint32
@@ -154,6 +157,10 @@ func (x *index) appendExtent(group *groupIndex, first, last uint64, stored locat
 	if len(group.extents) == 0 {
 		group.firstIndex = max(first, group.base.Index+1)
 	}
+	if count := len(group.extents); count == cap(group.extents) {
+		// append grows a long array by a quarter, and would leave four times its final size as garbage.
+		group.extents = slices.Grow(group.extents, min(count, maxDoubledExtentCount))
+	}
 	group.extents, group.lastIndex = append(group.extents, extent{lastIndex: uint32(last), location: stored}), last
 	x.addLiveBytes(stored.ordinal, stored.getSize())
 }
@@ -167,7 +174,7 @@ func (x *index) compactEntries(group *groupIndex, base wire.Position) {
 	switch kept := group.extents[droppedCount:]; {
 	case cap(group.extents) > 4*len(group.extents)+16: // the group has become less busy
 		group.extents = append([]extent(nil), kept...)
-	case len(kept) <= droppedCount:
+	case len(kept) <= 4*droppedCount: // a move keeps the array, and costs little for each dropped extent
 		group.extents = append(group.extents[:0], kept...)
 	default:
 		group.extents = kept

@@ -85,6 +85,7 @@ type Log struct {
 
 	writeMutex        sync.Mutex
 	frameBuffer       []byte
+	peakFrameBytes    int64 // since the last releaseFrameBuffer
 	writeOffset       int64 // in the newest segment; 0 if the next frame must start a segment
 	lastSegmentNumber uint64
 	prefersNewSegment bool // the newest segment is to be emptied

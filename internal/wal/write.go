@@ -233,6 +233,7 @@ func (l *Log) commitFrame(written *writtenFrame) {
 		l.schedule.demand.recordSegment(written.segmentNumber, len(l.index.segments))
 	}
 	l.lastFrame, l.writeOffset = written.frameHeader, written.offset+written.countFrameBytes()
+	l.peakFrameBytes = max(l.peakFrameBytes, written.countFrameBytes())
 	l.writtenBytes, l.usedSegmentBytes = l.writtenBytes+written.countFrameBytes(), l.writeOffset
 	file.size, file.filledBytes = max(file.size, l.writeOffset), max(file.filledBytes, l.writeOffset)
 }
