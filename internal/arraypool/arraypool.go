@@ -1,5 +1,5 @@
-// Package arraypool shares byte arrays among the connections and transfers of a process. An idle one then holds no large
-// array, and the garbage collector frees the arrays once large transfers stop.
+// Package arraypool shares byte arrays among the connections, batches and transfers of a process. An idle one then holds no
+// large array, and the garbage collector frees the arrays once large transfers stop.
 package arraypool
 
 import (

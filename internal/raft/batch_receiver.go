@@ -1,11 +1,11 @@
 package raft
 
 import (
-	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -21,8 +21,6 @@ type batchReceiver struct {
 	// live holds every batch that is in use, and retainedBytes is the size of their data.
 	live          fifo.Queue[*receivedBatch]
 	retainedBytes int
-	// bufferBytes is the capacity for data of all live and spare batches.
-	bufferBytes int
 	// collectAt is the length of live at which it is next searched for finished batches.
 	collectAt int
 	// uncommitted holds the batches that wait for a BatchCommitted, by number.
@@ -66,10 +64,9 @@ type receivedBatch struct {
 	slot       writeSlot // in stageWriting
 	// isClosed says that the batch has had its BatchCommitted, or has expired.
 	isClosed bool
-	// hasSurplusBuffer says that data exceeds the memory for buffers, and is not kept for reuse.
-	hasSurplusBuffer bool
-	// data is empty if the host had no room to defer records.
+	// data is empty if the host had no room to defer records. Otherwise it is in array, which is from arraypool.
 	data          []byte
+	array         *[]byte
 	records       []receivedRecord
 	ownEntries    []wire.OwnEntry
 	deferredCount int
@@ -156,11 +153,8 @@ func (e *Environment) HandleBatch(from *Link, m wire.Batch) bool {
 // retainData gives b a copy of data.
 func (e *Environment) retainData(b *receivedBatch, data []byte) {
 	x := &e.receiver
-	if cap(b.data) < len(data) { // a spare batch serves every size in turn, so it must grow in large steps
-		x.replaceBuffer(b, 1<<bits.Len(uint(len(data))))
-		b.hasSurplusBuffer = x.bufferBytes > e.Limits.MemoryBytes/8
-	}
-	b.data = append(b.data, data...)
+	b.array = arraypool.Borrow(len(data))
+	b.data = append(*b.array, data...)
 	x.retainedBytes += len(data)
 	x.unwrittenBytes += len(data)
 }
@@ -197,15 +191,10 @@ func (x *batchReceiver) newBatch(from *Link, number uint64, now time.Duration) *
 	b := takeSpare(&x.spare)
 	*b = receivedBatch{
 		from: from, number: number, receivedAt: now,
-		data: b.data[:0], records: b.records[:0], ownEntries: b.ownEntries[:0],
+		records: b.records[:0], ownEntries: b.ownEntries[:0],
 		early: earlyCommit{origins: b.early.origins[:0], reporters: b.early.reporters[:0]},
 	}
 	return b
-}
-
-func (x *batchReceiver) replaceBuffer(b *receivedBatch, capacity int) {
-	x.bufferBytes += capacity - cap(b.data)
-	b.data = make([]byte, 0, capacity)
 }
 
 // collectBatches makes the finished batches spare ones.
@@ -216,8 +205,9 @@ func (x *batchReceiver) collectBatches() {
 			return true
 		}
 		x.retainedBytes -= len(b.data)
-		if b.hasSurplusBuffer {
-			x.replaceBuffer(b, 0)
+		if b.array != nil {
+			arraypool.Return(b.array)
+			b.data, b.array = nil, nil
 		}
 		x.spare = append(x.spare, b)
 		return false
@@ -338,15 +328,7 @@ func (e *Environment) commitRecords(b *receivedBatch) {
 		switch canBypass := hot.bypass != BypassNone && record.batch != nil; {
 		case canBypass && hot.bypass == BypassDurable && !isDurable:
 			continue
-		case canBypass && hot.dispatchRecord(record):
-			b.dispatchedCount++
-			e.ApplyRecord(BypassedRecord{
-				Slot: int(record.slot), Term: record.term, OwnEntries: b.ownEntries[record.ownStart:record.ownEnd],
-				Encoding: record.getEncoding(), ReleasedCount: &b.releasedCount,
-			})
-			if isDurable {
-				hot.bypassOldest()
-			}
+		case canBypass && e.dispatchRecords(hot, record):
 		case b.isOwn() && record.batch != nil:
 			hot.replica.expandRecords(record.last)
 		case !b.isOwn() && hot.replica != nil:
@@ -382,11 +364,6 @@ func (x *batchReceiver) expireBatches(cutoff time.Duration) {
 		return (*element).stage != stageDurable
 	})
 	x.collectBatches()
-	for _, b := range x.spare {
-		if isExpired(b) {
-			x.replaceBuffer(b, 0)
-		}
-	}
 	x.spare = slices.DeleteFunc(x.spare, isExpired)
 	x.live.Shrink()
 	x.unwritten.Shrink()

@@ -70,13 +70,29 @@ func (h *hotState) deferRecord(b *receivedBatch, record *receivedRecord) {
 	h.newest = record
 }
 
-// dispatchRecord counts the deferred record as given to the state machine, and reports false if it is not the next one.
-func (h *hotState) dispatchRecord(record *receivedRecord) bool {
-	count := record.last + 1 - h.oldest.first
-	if record.first != h.oldest.first+uint64(h.dispatchedCount) || count > math.MaxUint16 {
+// dispatchRecords gives the state machine the deferred records of hot up to committed. An earlier one may still lack its own
+// quorum here, because an acknowledgement has overtaken its batch or has excluded it. It reports false, and does nothing, if
+// hot cannot count that many entries.
+func (e *Environment) dispatchRecords(hot *hotState, committed *receivedRecord) bool {
+	if committed.last+1-hot.oldest.first > math.MaxUint16 {
 		return false
 	}
-	record.isDispatched, h.dispatchedCount = true, uint16(count)
+	for next := hot.oldest; !committed.isDispatched; {
+		record, b := next, next.batch
+		if next = record.next; record.isDispatched {
+			continue
+		}
+		record.isDispatched, record.commit = true, commitPassed
+		hot.dispatchedCount += uint16(record.last + 1 - record.first)
+		b.dispatchedCount++
+		e.ApplyRecord(BypassedRecord{
+			Slot: int(record.slot), Term: record.term, OwnEntries: b.ownEntries[record.ownStart:record.ownEnd],
+			Encoding: record.getEncoding(), ReleasedCount: &b.releasedCount,
+		})
+		if b.stage == stageDurable {
+			hot.bypassOldest()
+		}
+	}
 	return true
 }
 

@@ -166,8 +166,8 @@ func (r *Replica) acceptFollower(from *Link, envelope *wire.Envelope) *follower 
 }
 
 // handleIdentity starts over with a host that has a new replica id. Until a promotion lists that id, it is a learner.
+// Step has made a leader leave the fast path.
 func (r *Replica) handleIdentity(from *Link, actual wire.ReplicaID, m wire.Identity) {
-	r.leaveFastPath() // its state refers to the current followers
 	expected := wire.Member{Host: from.Host, Replica: m.Expected}
 	r.recordReportedID(from.Host, actual)
 	if r.campaign != nil {
@@ -196,7 +196,7 @@ func (r *Replica) tickLeader() {
 	e := r.environment
 	l := r.leadership
 	// A lost batch is noticed, and repaired, only by a replica that has its entries.
-	if r.adoptBypassed(); r.isOnFastPath && r.getHotState().last > r.log.last {
+	if r.adoptBypassed(); r.hasOverdueRecord() {
 		r.leaveFastPath()
 	}
 	defer r.checkFastPath()

@@ -89,6 +89,15 @@ func (r *Replica) canLeaderStayOnFastPath() bool {
 		!r.isSnapshotTooLarge
 }
 
+// hasOverdueRecord reports whether a deferred record is half a heartbeat interval old. A busy group has younger ones at every tick.
+func (r *Replica) hasOverdueRecord() bool {
+	if !r.isOnFastPath {
+		return false
+	}
+	e, oldest := r.environment, r.getHotState().oldest
+	return oldest != nil && e.Now-oldest.batch.receivedAt >= e.GetHeartbeatInterval()/2
+}
+
 // DeferEntry appends a copy of entry in term, on the fast path. If it reports false, the caller must check and Propose the
 // entry instead. from is the link to the host that has forwarded it, or nil.
 func (r *Replica) DeferEntry(entry *wire.Entry, term uint64, from *Link) bool {

@@ -75,7 +75,7 @@ func (s *sentRecord) isCurrent() bool { return s.replica.leadership == s.leaders
 
 // isCommitted is false after a step-down, since another leader's entry may have committed at the index of s.
 func (s *sentRecord) isCommitted() bool {
-	return s.isKnownCommitted || s.isCurrent() && s.replica.commit >= s.last
+	return s.isKnownCommitted || s.isCurrent() && max(s.replica.commit, s.leadership.path.commit) >= s.last
 }
 
 func (s *batchSender) openBatch(target *stream, now time.Duration) *sentBatch {

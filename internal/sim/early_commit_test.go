@@ -105,3 +105,21 @@ func TestOriginWithASlowDiskGetsItsResultFromTheOthers(t *testing.T) {
 		s.waitUntil(commitDelay/2, "the result", c.request.IsDone)
 	})
 }
+
+func TestOriginAppliesEarlierRecordsFromTheirBatchesWithACommittedOne(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		s.commitEntries(2, 1)
+		s.waitForHeartbeats()
+		defer s.holdAcknowledgements(1, 2, 3, 4, 5).stop()
+		earlierCount := s.report.Counts["call applied from its batch"]
+		lost := s.holdAcknowledgements(2, 1, 3, 4, 5)
+		first := s.getReplica(2).propose(0)
+		s.runFor(commitDelay)
+		lost.stop()
+		s.require(!first.request.IsDone(), "the first call has a result without an acknowledgement")
+		s.commitThroughOrigin()
+		s.waitForSuccess(first)
+		count := s.report.Counts["call applied from its batch"] - earlierCount
+		s.require(count == 2, "%d calls are applied from their batches, expected 2", count)
+	})
+}

@@ -142,3 +142,41 @@ func TestGroupOfFiveDoesNotCommitByTheQuorumOfAGroupOfThree(t *testing.T) {
 		s.waitForSuccess(calls[1])
 	})
 }
+
+// The tick that releases a removed follower drops the stream to which the leader's fast path refers.
+func TestLeaderOnItsFastPathReleasesARemovedFollower(t *testing.T) {
+	runBatchScript(t, getBatchSettings(4), func(s *script) {
+		acknowledgements := s.holdAcknowledgements(1, 2)
+		s.commitEntries(2, 1) // the leader keeps a removed follower that has not acknowledged its own entry
+		s.getHost(2).crash(false)
+		acknowledgements.stop()
+		s.waitForSuccess(s.changeMember(1, wire.ChangeRemove, 2))
+		releaseAt := s.now + 2*electionTimeout
+		for ; s.now < releaseAt-electionTimeout/4; s.runFor(electionTimeout / 8) {
+			s.commitEntries(3, 1) // a flush enters the fast path once the removed follower gets no more appends
+		}
+		s.runFor(releaseAt - commitDelay - s.now)
+		s.settings.holdRate = 1 // the next entry waits in the stream until after that tick
+		c := s.getReplica(1).propose(0)
+		s.runFor(commitDelay / 2)
+		s.requireDeferredEntries(1)
+		s.runFor(electionTimeout/10 + commitDelay)
+		s.requireDeferredEntries(0)
+		s.settings.holdRate = 0
+		s.waitForSuccess(c)
+	})
+}
+
+func TestLeaderKeepsARecentRecordOnItsFastPathAtATick(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.commitBatches(2)
+		s.waitForHeartbeats()
+		s.runFor(electionTimeout/10 - 3*commitDelay)
+		batches := s.holdMessages(wire.KindAppend, 1, 2, 3)
+		c := s.getReplica(1).propose(0)
+		s.waitForHeartbeats()
+		s.requireDeferredEntries(1)
+		s.releaseFrames(batches)
+		s.waitForSuccess(c)
+	})
+}
