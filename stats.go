@@ -49,6 +49,10 @@ type Stats struct {
 	Congested bool
 	// PendingBytes is the size of the calls in progress, and LogMemoryBytes that of the entries held in memory.
 	PendingBytes, LogMemoryBytes int64
+	// WindowCeilingBytes is the size of the ordinary proposals that each group may have in flight during a flood, or else zero.
+	WindowCeilingBytes int64
+	// DelegatedProposals counts those of hosts with a full disk whose commit this host has yet to learn, or to report as their leader.
+	DelegatedProposals int64
 	// BatchMemoryBytes is the size of the further entries that are held in shared batches, at most about an eighth of the log memory.
 	BatchMemoryBytes int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts. Concurrent reads of a group share one.
@@ -155,6 +159,7 @@ func (h *Host) Stats() Stats {
 	stats.SessionValueBytes, stats.SessionValuesEvicted = h.core.SessionValues.GetUsage()
 	logStats := guard.GetLogStats(h.config.Logger)
 	stats.LogRecordsPending, stats.LogRecordsDropped = logStats.PendingCount, logStats.DroppedCount
+	stats.WindowCeilingBytes, stats.DelegatedProposals = s.WindowCeilingBytes.Load(), s.DelegatedProposals.Load()
 	events := h.core.EventBudget.GetUsage()
 	stats.Watchers, stats.EventBytes, stats.WatchStateBytes = events.WatcherCount, events.EventBytes, events.StateBytes
 	stats.EventsEmitted, stats.WatchResets, stats.WatchOverruns = events.EventCount, events.ListingCount, events.OverrunCount

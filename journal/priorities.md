@@ -72,6 +72,30 @@ Six cores of a busy machine, of which other programs took up to 22%.
 | The same with a queue of the least latency or ET/256 | 3 | 23, 57 and 26 ms: within the noise, and it commits less, so it was not kept |
 | Blocking callers, 450,000/s after 140,000/s | 1 | 94,000/s commit, and no job fails. That is two thirds of the peak, not nine tenths: the same cores start 450,000 goroutines a second |
 
+## A flood of many groups
+
+On [separate machines](cell-on-machines.md), a tenant of 100 groups gave renewals a p99 of 2,114 ms. The suspects were the forwarded calls, `Apply` and the
+`remote` server. Probes in the loop showed another cause: no window was a quarter of the log, so none had the short target, and each measured its base latency
+under the load of the others. That estimate rose from 10 ms to between 200 and 500 ms, and the windows rose with it, to 8 MB on a one-core host. The intake
+limit did not act, because the loop itself was not busy.
+
+The *ceiling* limits all windows of a host to one size, from the latency before the flood. High calls pass it. Three one-core hosts with Pebble, 2,000 watching
+workers, and a flood of 80,000/s for 10 s; one run for each row, on a machine with a load average of 100:
+
+| Target of the ceiling | Renewals: p50, p99, ms | Other groups' writes: p99 | Commits/s in the flood |
+|---|---|---|---|
+| None | 315, 1,004 | 1,565 | 22,200 |
+| The calm latency plus ET/16, in periods of 8 ms | 139, 688 | 741 | 20,400 |
+| Plus ET/32, in periods of 8 ms | 77, 403 | 864 | 23,100 |
+| Plus ET/32, in periods of a round trip | 64, 198 | 473 | 17,200 |
+| Plus ET/80, in periods of a round trip | 36, 140 | 6,619 | 6,800 |
+
+Twice the calm latency plus ET/32 was kept. **The first design aimed for ET/128, to reach a p99 of 30 ms. It committed 9,300 of the 30,000/s that the hosts could
+carry,** because the cost of a round, a write and a Pebble batch is then shared by few proposals. A saturated Go process also reads its sockets only every 10 ms.
+So 30 ms needs idle cores, and not only short queues. In periods of 8 ms the ceiling fell to its minimum whenever a period had no completion of a large window.
+
+A ceiling never holds a host below 1.25 times its earlier rate, so slower links refuse nothing.
+
 ## Wrong guesses
 
 - **That fair queues were the main thing.** They saved the jobs, and little else. In all three cases a controller measured its base

@@ -44,6 +44,8 @@ func listHostValues(s *hostSample) []value {
 		newCounter("watch_resets_total", s.WatchResets, "States that were listed for watchers."),
 		newCounter("watch_overruns_total", s.WatchOverruns, "Watchers whose next event was dropped before they read it."),
 		newGauge("pending_bytes", s.PendingBytes, "Size of the calls in progress."),
+		newGauge("window_ceiling_bytes", s.WindowCeilingBytes, "Limit on each group's ordinary proposals in flight during a flood, or 0."),
+		newGauge("delegated_proposals", s.DelegatedProposals, "Proposals of hosts with a full disk whose commit has not been reported."),
 		newGauge("blocked_callers", s.BlockedCallers, "Goroutines that wait for a proposal or a read barrier."),
 		newCounter("loop_busy_seconds_total", s.LoopBusyTime.Seconds(), "Time that the event loop has spent working."),
 		newCounter("loop_steps_total", s.LoopSteps, "Batches of events that the event loop has handled."),

@@ -99,7 +99,7 @@ func (h *HostQuota) checkIntake(limitBytes int, priority request.Priority, ownBy
 	totalBytes, peak := int(h.usage.intakeBytes[priority].Load()), &h.refusedBytes[priority]
 	// After the limit has fallen, there is no free room until the large groups have drained.
 	peakBytes := int(peak.Load())
-	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < limitBytes+peakBytes*3/2
+	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < max(limitBytes, peakBytes)+limitBytes/4
 	if isSmall || isWithinShare(limitBytes, max(int(h.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
 		return true
 	}

@@ -60,6 +60,10 @@ func (w *Window) limitByShare(now, electionTimeout time.Duration, c *Completion,
 	}
 	// A proposal that just misses a write takes over twice the least latency, without any queue.
 	target := s.least.value + max(time.Duration(weight*float64(usualDelay)), s.least.value*3/2)
+	// Proposals that wait for a slow state machine are in the window too, but no longer in a queue that other groups share.
+	if !c.IsUpperBound {
+		target += max(c.ApplyLatency-2*c.CommitLatency, 0)
+	}
 	bytesPerNanosecond := s.takenBytes / float64(electionTimeout/shareDurationDivisor)
 	s.limitBytes = max(int(bytesPerNanosecond*float64(target)), floorBytes)
 	w.queueBytes = int(bytesPerNanosecond * float64(usualDelay))

@@ -11,19 +11,23 @@ func TestWindowThatFillsTheLogAimsForAShortCommit(t *testing.T) {
 	const proposalCount, dataBytes, latency = 1000, 1000, 30 * time.Millisecond
 	const ownLogBytes = proposalCount * (dataBytes + entryHeaderBytes)
 	for name, test := range map[string]struct {
-		logBytes, entryCount      int
-		isAlone, isShrinkExpected bool
+		logBytes, entryCount                   int
+		isAlone, isApplySlow, isShrinkExpected bool
 	}{
 		"a flood":                    {logBytes: ownLogBytes * 11 / 10, entryCount: proposalCount, isShrinkExpected: true},
 		"one of its five origins":    {logBytes: 5 * ownLogBytes, entryCount: 5 * proposalCount, isShrinkExpected: true},
 		"a small origin beside it":   {logBytes: 100 * ownLogBytes, entryCount: 100 * proposalCount},
 		"a fifth of the host's load": {logBytes: 5 * ownLogBytes, entryCount: proposalCount},
 		"the only group":             {logBytes: ownLogBytes, entryCount: proposalCount, isAlone: true},
+		"a slow Apply":               {logBytes: ownLogBytes, entryCount: proposalCount, isApplySlow: true},
 	} {
 		w := Window{Host: &HostLoad{}}
 		// The flood has raised the host's estimate of the base latency.
 		completion := Completion{CommitLatency: latency, BaseLatency: latency, HasOtherGroups: !test.isAlone}
 		w.Complete(time.Hour, time.Second, Completion{CommitLatency: time.Millisecond})
+		if test.isApplySlow {
+			completion.CommitLatency, completion.ApplyLatency = time.Millisecond, latency
+		}
 		for round := range 10 {
 			for range proposalCount {
 				completion.Usage = w.Take(request.GetSize(nil) + dataBytes)

@@ -33,7 +33,7 @@ type callerShares struct {
 // hasRoom reports whether caller may add a proposal of size. Each priority has a limit of its own.
 func (s *callerShares) hasRoom(limitBytes int, priority request.Priority, caller request.CallerID, size int) bool {
 	if priority.IsHigh() {
-		limitBytes = max(limitBytes, initialWindowBytes)
+		limitBytes = max(limitBytes, unqueuedBytes)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -78,8 +78,8 @@ func TestIntakeLimitRefusesItsLargestGroupFirst(t *testing.T) {
 	for i := range groups {
 		fillQuota(&groups[i], &request.Request{})
 	}
-	if bytes := host.Bytes.Load(); bytes > 4*limitBytes {
-		t.Errorf("the groups hold %d bytes, expected at most four times %d", bytes, limitBytes)
+	if bytes := host.Bytes.Load(); bytes > 9*limitBytes/4 {
+		t.Errorf("the groups hold %d bytes, expected about twice %d at most", bytes, limitBytes)
 	}
 }
 

@@ -34,6 +34,7 @@ type HostLoad struct {
 	BacklogBytes int
 	// LogBytes counts the bytes that the host has passed to its log, for all groups and origins.
 	LogBytes int
+	ceiling  ceiling
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.
@@ -46,7 +47,8 @@ type Usage struct {
 type Window struct {
 	Host *HostLoad
 
-	usedBytes int
+	// highBytes is the part of usedBytes that has a high priority.
+	usedBytes, highBytes int
 	// extraBytes is the limit minus initialWindowBytes.
 	extraBytes int
 	// All windows see the same spare capacity of the host. So that they do not each fill it, a window exceeds the
@@ -119,7 +121,10 @@ func (w *Window) Take(size int) Usage {
 }
 
 // Release frees the room of a proposal that has been applied, or can no longer be.
-func (w *Window) Release(size int) { w.addBytes(-size) }
+func (w *Window) Release(size int) {
+	w.addBytes(-size)
+	w.Host.ceiling.period.releasedBytes += size
+}
 
 func (w *Window) addBytes(size int) {
 	w.Host.busyCount += min(w.usedBytes+size, 1) - min(w.usedBytes, 1)
@@ -165,6 +170,7 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	hostGain := w.computeGain(newTarget(electionTimeout, &c, 1), c.CommitLatency, 0)
 	w.hostLimitBytes = float64(c.Usage.HostBytes) * hostGain
 	w.recordDemand(now, electionTimeout, &c)
+	w.Host.recordCompletion(now, electionTimeout, &c, w.highBytes)
 }
 
 // target is the latency that a window aims for. It includes the queueing delay and Completion.FixedLatency.

@@ -26,6 +26,8 @@ type Stats struct {
 	BatchBytes atomic.Int64
 	// QueriedReads is the number of read requests that wait for the answers of other hosts.
 	QueriedReads atomic.Int64
+	// DelegatedProposals is proposal.Host.CountDelegated, and WindowCeilingBytes is admission.HostLoad.GetCeiling.
+	DelegatedProposals, WindowCeilingBytes atomic.Int64
 	// SleepingReplicas counts those without a Tick, and Withdrawals those that a peer has yet to acknowledge.
 	SleepingReplicas, Withdrawals atomic.Int64
 	// WaitingInWindows counts the elections, rejoins and handovers that wait for a slot.
@@ -63,6 +65,8 @@ func (l *Loop) publishStats() {
 	if hasTicked {
 		l.logElections()
 		s.QueriedReads.Store(int64(e.CountQueriedReads()))
+		s.DelegatedProposals.Store(int64(l.calls.CountDelegated()))
+		s.WindowCeilingBytes.Store(int64(l.calls.Load.GetCeiling()))
 		inflightBytes, withdrawalCount := 0, 0
 		for _, link := range e.RecentLinks {
 			inflightBytes += link.GetInflightBytes()

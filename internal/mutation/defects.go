@@ -95,7 +95,7 @@ var protocolDefects = []defect{
 		"fenced proposal is re-proposed", "proposal/proposal.go", "case call.Fence != 0:\n\t\t\tcall.Abort(request.ErrTermEnded)",
 		"case call.Fence != 0:\ncall.Fence = 0\np.addPending(call)",
 	},
-	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.window.Release(int(a.size))", "endAttempt(a)"},
+	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.releaseWindow(&a.dispatch)", "endAttempt(a)"},
 	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.mayHaveFenced &&", "if false &&"},
 	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForward", "false"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},

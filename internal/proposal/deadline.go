@@ -38,7 +38,7 @@ func (t *Tracker) ExpireRequests() {
 	for _, committed := range t.proposals.committed.GetItems() {
 		committed.useRequest(func(call *request.Request) { enforceDeadline(call) })
 	}
-	t.proposals.delegatedEntries.Filter(func(entry *delegatedEntry) bool { return e.Now-entry.appendedAt < 2*e.ElectionTimeout })
+	t.expireDelegatedEntries()
 	// An attempt outlasts its call, because it is still queued somewhere and must keep its part of the window.
 	t.filterAttempts(func(call *request.Request) bool {
 		return enforceDeadline(call) || e.Now-call.StartedAt < maxAttemptAge*e.ElectionTimeout

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"sort"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -49,6 +50,7 @@ func (t *Tracker) HandleDelegation(from *raft.Link, envelope *wire.Envelope, m w
 				origin: from, attempt: m.Entries[i].Origin, position: wire.Position{Index: index, Term: envelope.Term},
 				appendedAt: t.host.Environment.Now,
 			})
+			t.host.delegatedEntryCount++
 		}
 	}
 }
@@ -66,7 +68,24 @@ func (t *Tracker) reportDelegatedCommits() {
 				wire.DelegatedCommit{Attempt: entry.attempt, Index: entry.position.Index})
 		}
 	}
+	t.dropDelegatedEntries(count)
+}
+
+func (t *Tracker) dropDelegatedEntries(count int) {
 	t.proposals.delegatedEntries.Drop(count)
+	t.host.delegatedEntryCount -= count
+}
+
+// expireDelegatedEntries drops those whose calls have passed their deadline.
+func (t *Tracker) expireDelegatedEntries() {
+	e, entries := t.host.Environment, t.proposals.delegatedEntries.GetItems()
+	t.dropDelegatedEntries(sort.Search(len(entries), func(i int) bool { return e.Now-entries[i].appendedAt < 2*e.ElectionTimeout }))
+}
+
+// CountDelegated returns the number of proposals that the host has delegated, or has appended for others, and whose commit has not
+// been reported.
+func (h *Host) CountDelegated() int {
+	return h.Environment.Space.DelegatedCount + h.delegatedEntryCount
 }
 
 // HandleDelegatedCommit gives an attempt its outcome. The call keeps waiting for its value if the replica may yet store

@@ -34,15 +34,13 @@ func (p *proposals) addToBacklog(call *request.Request) {
 	p.window.Host.BacklogBytes += size
 }
 
-// dispatchWhile passes pending proposals to dispatch while hasRoom returns true. The order is decided here, before an
-// attempt has an id or an index, and never changes afterwards.
-func (p *proposals) dispatchWhile(hasRoom func() bool, dispatch func(pendingProposal) (staysPending bool)) {
-	dispatchItem := func(item *pendingProposal) bool { return dispatch(*item) }
-	p.urgent.FilterWhile(hasRoom, dispatchItem)
-	p.changeBacklog(func() {
-		p.backlog.FilterWhile(hasRoom, func(call *request.Request) bool { return dispatch(pendingProposal{request: call}) })
-	})
-	p.pending.FilterWhile(hasRoom, dispatchItem)
+// dispatchWhile passes pending proposals to dispatch while hasRoom returns true. A new one must pass isAllowed too. The order
+// is decided here, before an attempt has an id or an index, and never changes afterwards.
+func (p *proposals) dispatchWhile(hasRoom func() bool, isAllowed func(*request.Request) bool, dispatch func(pendingProposal) (staysPending bool)) {
+	dispatchNew := func(call *request.Request) bool { return !isAllowed(call) || dispatch(pendingProposal{request: call}) }
+	p.urgent.FilterWhile(hasRoom, func(item *pendingProposal) bool { return dispatch(*item) })
+	p.changeBacklog(func() { p.backlog.FilterWhile(hasRoom, dispatchNew) })
+	p.pending.FilterWhile(hasRoom, func(item *pendingProposal) bool { return dispatchNew(item.request) })
 	for _, item := range p.pending.GetItems() {
 		p.addToBacklog(item.request)
 	}

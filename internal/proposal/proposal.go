@@ -72,6 +72,7 @@ type dispatch struct {
 	dispatchedAt time.Duration
 	size         int32 // the argument of admission.Window.Take
 	usage        admission.Usage
+	isHigh       bool
 }
 
 type committedProposal struct {

@@ -76,9 +76,9 @@ func (t *Tracker) AbortRequests(cause error) {
 	t.proposals.filterWaiting(abort)
 	t.filterReadsAndOperations(abort)
 	t.filterAttempts(abort)
-	t.proposals.delegatedEntries.Drop(t.proposals.delegatedEntries.GetLength())
+	t.dropDelegatedEntries(t.proposals.delegatedEntries.GetLength())
 	t.proposals.committed.Filter(func(committed *committedProposal) bool {
-		t.proposals.window.Release(int(committed.size))
+		t.proposals.releaseWindow(&committed.dispatch)
 		committed.useRequest(func(call *request.Request) { call.Abort(cause) })
 		return false
 	})

@@ -36,6 +36,8 @@ type Host struct {
 	source      forwardSource
 	lastForward uint64
 	entries     []wire.Entry // scratch space
+	// delegatedEntryCount is the total length of the trackers' proposals.delegatedEntries.
+	delegatedEntryCount int
 }
 
 // Tracker holds the calls on one replica.

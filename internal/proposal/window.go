@@ -21,8 +21,14 @@ func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPendin
 	hasRoom := func() bool {
 		return p.window.HasRoom() && p.window.GetUsedBytes() < stallLimit || t.mayHaveLostAttempts()
 	}
-	p.dispatchWhile(hasRoom, dispatch)
-	p.isBlocked = p.hasPending() && !hasRoom()
+	isAtCeiling := false
+	isAllowed := func(call *request.Request) bool {
+		isAllowed := hasHighPriority(call) || p.window.IsBelowCeiling() || t.mayHaveLostAttempts()
+		isAtCeiling = isAtCeiling || !isAllowed
+		return isAllowed
+	}
+	p.dispatchWhile(hasRoom, isAllowed, dispatch)
+	p.isBlocked = p.hasPending() && (isAtCeiling || !hasRoom())
 }
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.
@@ -66,9 +72,13 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 	if isDelegated {
 		t.countDelegated(1)
 	}
+	isHigh := hasHighPriority(call)
+	if isHigh {
+		t.proposals.window.AddHighBytes(size)
+	}
 	t.proposals.attempts.Push(attempt{
 		request: call, sequence: sequence, term: term, firstSequence: firstSequence, isDelegated: isDelegated,
-		dispatch: dispatch{dispatchedAt: t.host.Environment.Now, size: int32(size), usage: t.proposals.window.Take(size)},
+		dispatch: dispatch{dispatchedAt: t.host.Environment.Now, size: int32(size), isHigh: isHigh, usage: t.proposals.window.Take(size)},
 	})
 }
 
@@ -76,8 +86,20 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 func (t *Tracker) releaseAttempt(a *attempt) *request.Request {
 	call := a.request
 	t.endAttempt(a)
-	t.proposals.window.Release(int(a.size))
+	t.proposals.releaseWindow(&a.dispatch)
 	return call
+}
+
+// releaseWindow frees the room of d.
+func (p *proposals) releaseWindow(d *dispatch) {
+	if p.window.Release(int(d.size)); d.isHigh {
+		p.window.AddHighBytes(-int(d.size))
+	}
+}
+
+func hasHighPriority(call *request.Request) bool {
+	priority, _ := call.GetFlow()
+	return priority.IsHigh()
 }
 
 // endAttempt marks a as resolved.
@@ -104,7 +126,7 @@ func (t *Tracker) abortOvertaken(committed *attempt) {
 			call.RejectAttempt()
 			call.Abort(request.ErrForwardLost)
 		default:
-			t.proposals.window.Release(int(a.size))
+			t.proposals.releaseWindow(&a.dispatch)
 			a.size = 0
 		}
 	}
@@ -129,7 +151,7 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	p := &t.proposals
 	applied := p.committed.GetItems()[:count]
 	for i := range applied {
-		p.window.Release(int(applied[i].size))
+		p.releaseWindow(&applied[i].dispatch)
 		if !applied[i].isWeak {
 			applied[i].request.Release()
 		}
