@@ -118,7 +118,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
 	d.directory = directory{fs: failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}, path: path}
 	settings.FS = &blobCheckingFS{d.directory.fs} // Pebble compares it, which a value of the program's filesystem may not allow
-	d.tableFiles.directory = d.directory
+	d.tableFiles.directory, d.tableFiles.listingSemaphore = d.directory, make(chan struct{}, 1)
 	d.staging = staging{directory: d.directory.getChild(stagingDirectory), snapshots: map[stagedKey]stagedSnapshot{}}
 	found, err := d.directory.verifyOrQuarantine(settings)
 	if err != nil {

@@ -24,6 +24,8 @@ const (
 	// calmSublevelCount is the number of sublevels at which Pebble starts a compaction.
 	calmSublevelCount = 2
 	urgentPieceBytes  = 4 << 20
+	// minRestorePieceBytes is a piece of which two fill half of 250 MiB/s although each sync takes 8 ms.
+	minRestorePieceBytes = 512 << 10
 	// maxFailedFlushes lets a flush be repeated for 20 s while a caller waits for it.
 	maxFailedFlushes = 200
 	// scarceSpaceDivisor says below which fraction of the volume its free space is scarce.
@@ -170,6 +172,8 @@ func (f *flusher) getMinPieceBytes(category pebblevfs.DiskWriteCategory) int {
 	case flushCategory:
 		started := f.startedPosition.Load()
 		urgency = 2 * float64(f.writtenPosition.Load()-started) / float64(f.database.settings.MemTableSize)
+	case restoreCategory:
+		return minRestorePieceBytes
 	case compactionCategory:
 		urgency = float64(f.sublevelCount.Load()-calmSublevelCount) / minSublevelsForDelay
 	}

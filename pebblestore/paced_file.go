@@ -2,9 +2,16 @@ package pebblestore
 
 import (
 	"errors"
+	"sync"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// maxUnpacedBytes is the size of a last piece, such as the whole table of a label, that needs no slot of the budget.
+const maxUnpacedBytes = 8 << 10
+
+// pieceBuffers spares the many small files of a rebuild the growth of their buffers.
+var pieceBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // pacedFile writes and syncs a table in pieces, within the host's budget for background I/O, so that no sync of the host's
 // log waits behind a whole table. One piece is in progress while Pebble encodes the next.
@@ -27,6 +34,9 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	if f.pieceBytes == 0 {
 		f.selectPieceSize()
 	}
+	if f.buffer == nil {
+		f.buffer = (*pieceBuffers.Get().(*[]byte))[:0]
+	}
 	if f.buffer = append(f.buffer, data...); len(f.buffer) >= f.pieceBytes {
 		f.startPiece(f.File.SyncData)
 	}
@@ -40,18 +50,23 @@ func (f *pacedFile) selectPieceSize() {
 	f.pieceBytes = max(f.database.disk.Load().GetPieceBytes(), f.database.flusher.getMinPieceBytes(f.category))
 }
 
-func (f *pacedFile) startPiece(sync func() error) {
+func (f *pacedFile) startPiece(syncFile func() error) {
 	if f.waitForPiece() != nil {
 		return
 	}
 	piece, result := f.buffer, make(chan error, 1)
+	isSmall := len(piece) <= maxUnpacedBytes
 	f.buffer, f.spareBuffer, f.pieceResult, f.pieceBytes = f.spareBuffer[:0], piece, result, 0
 	go func() {
 		if err := f.writePiece(piece); err != nil { // outside the budget, since a failure sleeps
 			result <- err
 			return
 		}
-		result <- f.database.disk.Load().RunIO(len(piece), sync)
+		if isSmall {
+			result <- syncFile()
+		} else {
+			result <- f.database.disk.Load().RunIO(len(piece), syncFile)
+		}
 	}()
 }
 
@@ -90,5 +105,11 @@ func (f *pacedFile) Close() error {
 	if err == nil {
 		err = f.writePiece(f.buffer)
 	}
+	for _, buffer := range [...][]byte{f.buffer, f.spareBuffer} {
+		if buffer != nil {
+			pieceBuffers.Put(&buffer)
+		}
+	}
+	f.buffer, f.spareBuffer = nil, nil
 	return errors.Join(err, f.File.Close())
 }

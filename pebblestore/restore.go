@@ -19,6 +19,9 @@ const partialIndex = math.MaxUint64
 // thousands of small groups as many files and syncs.
 const maxSmallStateBytes = 256 << 10
 
+// minPreloadedBytes is the size from which a restore adds a value to the cache. Smaller ones would double its CPU time.
+const minPreloadedBytes = 512
+
 // Restore implements [termraft.StateMachine]. It replaces the state atomically. If the new state does not fit beside the old
 // one, it deletes the old one and fails with ENOSPC, and the host then repeats it.
 func (s *Store) Restore(input io.Reader) error {
@@ -75,17 +78,24 @@ func (g *groupState) writeTables(decoder *snapshotDecoder, firstRecords *pebble.
 		return nil, err
 	}
 	writer := &tableSetWriter{tableSet: tableSet{directory: temporary}, database: g.database, reservation: reservation}
+	writer.cacheEpoch = g.database.lastCacheEpoch.Add(1)
+	addValue := func(key, value []byte) error {
+		if values := g.database.values; len(value) >= minPreloadedBytes {
+			values.updateValue(values.makeKey(writer.cacheEpoch, key[len(g.keys.prefix):]), value)
+		}
+		return writer.addRecord(key, value)
+	}
 	err = writer.addRecord(g.keys.index, encodeMarker(decoder.appliedIndex, ""))
 	if firstRecords != nil {
 		for records := firstRecords.Reader(); len(records) > 0 && err == nil; {
 			kind, key, value, _, readErr := records.Next()
 			if err = readErr; kind == pebble.InternalKeyKindSet {
-				err = writer.addRecord(key, value)
+				err = addValue(key, value)
 			}
 		}
 	}
 	if err == nil {
-		_, err = decoder.readRecords(math.MaxInt64, writer.addRecord)
+		_, err = decoder.readRecords(math.MaxInt64, addValue)
 	}
 	if err = errors.Join(err, writer.finishTable()); err != nil {
 		return nil, errors.Join(err, writer.removeFiles())
@@ -113,6 +123,9 @@ func (s *Store) ingestTables(tables tableSet, appliedIndex uint64, stagedID []by
 	}
 	if err := s.runExcision(func(span pebble.KeyRange) error {
 		_, err := s.database.pebble.IngestAndExcise(context.Background(), writer.listPaths(), nil, nil, span)
+		if err == nil && tables.cacheEpoch != 0 {
+			s.cacheEpoch.Store(tables.cacheEpoch)
+		}
 		return err
 	}); err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -140,45 +139,52 @@ func TestRepeatedRestoreTakesTheSpaceOfTheOldState(t *testing.T) {
 	})
 }
 
-func TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups(t *testing.T) {
+func TestSmallRestoreSucceedsWhileTheReserveCoversTheBatchesOfOtherGroups(t *testing.T) {
+	checkSmallRestore(t, 1<<30)
+}
+
+func TestSmallRestoreSucceedsWithoutAReserve(t *testing.T) { checkSmallRestore(t, 1<<20) }
+
+func checkSmallRestore(t *testing.T, initialBytes int64) {
 	const keyCount, valueBytes = 16, 64 << 10
-	database := openBesideUnflushedLog(t, 1<<30)
-	require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(encodeSnapshotOfValues(t, keyCount, valueBytes))))
-	if index := checkPrefix(t, database, 1); index != keyCount {
-		t.Errorf("the applied index is %d, expected %d", index, keyCount)
-	}
-	err := database.NewStore(3).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 7*keyCount, valueBytes)))
-	if !errors.Is(err, syscall.ENOSPC) {
-		t.Errorf("a Restore of more than the free space returned %v, expected ENOSPC", err)
+	small, large := encodeSnapshotOfValues(t, keyCount, valueBytes), encodeSnapshotOfValues(t, 7*keyCount, valueBytes)
+	for name, hasLog := range map[string]bool{"default": false, "with Pebble's log": true} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) { // no timed flush is due
+				database := openBesideUnflushedBatches(t, initialBytes, hasLog)
+				require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(small)))
+				if index := checkPrefix(t, database, 1); index != keyCount {
+					t.Errorf("the applied index is %d, expected %d", index, keyCount)
+				}
+				if err := database.NewStore(3).Restore(bytes.NewReader(large)); !errors.Is(err, syscall.ENOSPC) {
+					t.Errorf("a Restore of more than the free space returned %v, expected ENOSPC", err)
+				}
+			})
+		})
 	}
 }
 
-// openBesideUnflushedLog returns a database whose log has 8 MiB of group 2, and whose volume has 6 MiB free. The volume
-// has initialBytes during Open, of which the reserve takes up to half.
-func openBesideUnflushedLog(t *testing.T, initialBytes int64) *pebblestore.Database {
+// openBesideUnflushedBatches returns a database that has 8 MiB of group 2 in its memtables, and whose volume has 6 MiB
+// free. The volume has initialBytes during Open, of which the reserve takes up to half.
+func openBesideUnflushedBatches(t *testing.T, initialBytes int64, hasLog bool) *pebblestore.Database {
 	const keyCount, valueBytes, freeBytes = 128, 64 << 10, 6 << 20
 	volume := &measuredVolume{FS: pebblevfs.NewMem()}
 	volume.capacityBytes.Store(initialBytes)
-	database := openDatabase(t, enableLog(volume))
+	database := openDatabase(t, configuredFS{volume, func(options *pebble.Options) {
+		options.DisableWAL, options.MemTableSize = !hasLog, 32<<20
+	}})
 	store := database.NewStore(2)
 	appendValues(t, store, keyCount, valueBytes)
 	_, err := store.SyncState() // Pebble writes its log asynchronously
 	require.NoError(t, err)
-	if logBytes := database.GetMetrics().WAL.Size; logBytes <= freeBytes {
-		t.Fatalf("the unflushed log has %d bytes, expected more than %d", logBytes, freeBytes)
+	if flushCount := database.GetMetrics().Flush.Count; flushCount > 0 {
+		t.Fatalf("the database has flushed %d times, expected never", flushCount)
 	}
 	volume.capacityBytes.Store(1 << 30)
 	usage, err := volume.GetDiskUsage("database")
 	require.NoError(t, err)
 	volume.capacityBytes.Add(freeBytes - int64(usage.AvailBytes))
 	return database
-}
-
-func TestSmallRestoreSucceedsWithoutAReserve(t *testing.T) {
-	knownissue.ExpectFailure(t, "the restore needs at least", func(t *testing.T) {
-		database := openBesideUnflushedLog(t, 1<<20)
-		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(encodeSnapshotOfValues(t, 16, 64<<10))))
-	})
 }
 
 func TestRestoreWritesItsStateOnce(t *testing.T) {

@@ -171,7 +171,7 @@ func (s *Store) CommitStaged(id uint64) error {
 			return err
 		}
 	}
-	if _, err := s.SyncState(); err != nil {
+	if err := s.syncRequiredBatches(); err != nil {
 		return err
 	}
 	return s.DiscardStaged(id)

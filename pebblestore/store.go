@@ -155,17 +155,19 @@ func decodeAppliedIndex(encoded []byte) (uint64, error) {
 // become durable within about 5 s, or with [Database.Flush].
 func (s *Store) SyncState() (index uint64, err error) {
 	d := s.database
-	if d.settings.DisableWAL {
-		err = d.flusher.waitForFlush(s.requiredPosition)
-	} else {
-		err = d.syncLog()
-	}
-	if err != nil {
+	if err := s.syncRequiredBatches(); err != nil {
 		return 0, err
 	}
 	index, err = s.readDurableIndex()
 	d.reserve.refillFiles()
 	return index, errors.Join(err, d.checkFiles())
+}
+
+func (s *Store) syncRequiredBatches() error {
+	if s.database.settings.DisableWAL {
+		return s.database.flusher.waitForFlush(s.requiredPosition)
+	}
+	return s.database.syncLog()
 }
 
 func (s *Store) readDurableIndex() (index uint64, err error) {

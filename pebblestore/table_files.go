@@ -34,7 +34,11 @@ type tableFiles struct {
 	tables sync.Map
 	// spareDescriptorCount is the number of further tables that may be kept open.
 	spareDescriptorCount atomic.Int64
-	lastListing          atomic.Pointer[directoryListing]
+	// listingSemaphore guards lastListing, and is held during a listing, so that the callers that wait share the next one.
+	listingSemaphore chan struct{}
+	lastListing      directoryListing
+	// listingCount counts the listings that have begun.
+	listingCount atomic.Uint64
 
 	// stopWatcher is nil until watchTables has started.
 	stopWatcher context.CancelFunc
@@ -59,7 +63,10 @@ type failedCopy struct {
 }
 
 // directoryListing describes a listing after which no table was missing.
-type directoryListing struct{ startedAt, modifiedAt time.Time }
+type directoryListing struct {
+	number                uint64
+	startedAt, modifiedAt time.Time
+}
 
 // isTableFile includes blob files.
 func isTableFile(path string) bool {
@@ -179,16 +186,25 @@ func (t *tableFiles) stopTracking() {
 
 // repairTablesIfChanged skips the listing of an unchanged directory, since each of thousands of groups may sync.
 func (t *tableFiles) repairTablesIfChanged(repairTable func(path string) error) error {
+	earlierCount := t.listingCount.Load()
+	t.listingSemaphore <- struct{}{}
+	defer func() { <-t.listingSemaphore }()
+	last := t.lastListing
+	if last.number > earlierCount {
+		return nil
+	}
 	info, err := t.directory.fs.Stat(t.directory.path)
 	if err != nil {
 		return err
 	}
-	last, next := t.lastListing.Load(), directoryListing{startedAt: time.Now(), modifiedAt: info.ModTime()}
-	if last != nil && last.modifiedAt.Equal(next.modifiedAt) && next.startedAt.Sub(last.startedAt) < maxListingAge {
+	next := directoryListing{startedAt: time.Now(), modifiedAt: info.ModTime()}
+	// A directory in memory has no modification time.
+	if !next.modifiedAt.IsZero() && last.modifiedAt.Equal(next.modifiedAt) && next.startedAt.Sub(last.startedAt) < maxListingAge {
 		return nil
 	}
-	if err = t.repairTables(repairTable); err == nil && !next.modifiedAt.IsZero() { // a directory in memory has no modification time
-		t.lastListing.Store(&next)
+	next.number = t.listingCount.Add(1)
+	if err = t.repairTables(repairTable); err == nil {
+		t.lastListing = next
 	}
 	return err
 }

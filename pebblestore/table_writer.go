@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"syscall"
 
@@ -20,6 +21,8 @@ const spaceCheckIntervalBytes = 1 << 20
 type tableSet struct {
 	directory  directory
 	tableCount int
+	// cacheEpoch, if not zero, is the one in which the cache has large values of the tables.
+	cacheEpoch uint64
 }
 
 func (t tableSet) listPaths() (paths []string) {
@@ -40,6 +43,8 @@ type tableSetWriter struct {
 	// uncheckedBytes have been added since the last measurement, and recordedBytes is the size of table at that time.
 	uncheckedBytes int
 	recordedBytes  uint64
+	// maxKeptBytes bounds the space that is left to a flush. It is zero before the first measurement.
+	maxKeptBytes uint64
 }
 
 func (w *tableSetWriter) addRecord(key, value []byte) error {
@@ -79,10 +84,16 @@ func (w *tableSetWriter) checkSpace() error {
 	if w.reservation != nil {
 		w.reservation.RecordWritten(int64(tableBytes - w.recordedBytes))
 	}
-	flusher := w.database.flusher
-	requiredBytes := flusher.countUncoveredBytes() + uint64(w.uncheckedBytes+spaceCheckIntervalBytes)
+	freeBytes, flushBytes := w.database.flusher.measureFreeBytes(), w.database.flusher.countUncoveredBytes()
+	if w.maxKeptBytes == 0 {
+		// A flush that does not fit in any case gains nothing from a refusal, which would keep a small group from serving.
+		if w.maxKeptBytes = math.MaxUint64; flushBytes > freeBytes+uint64(w.uncheckedBytes) {
+			w.maxKeptBytes = freeBytes/2 + 1
+		}
+	}
+	requiredBytes := min(flushBytes, w.maxKeptBytes) + uint64(w.uncheckedBytes+spaceCheckIntervalBytes)
 	w.uncheckedBytes, w.recordedBytes = 0, tableBytes
-	if freeBytes := flusher.measureFreeBytes(); freeBytes < requiredBytes {
+	if freeBytes < requiredBytes {
 		return fmt.Errorf("the database's volume has %d bytes free, and the restore needs at least %d: %w", freeBytes, requiredBytes, syscall.ENOSPC)
 	}
 	return nil

@@ -148,3 +148,18 @@ func TestLabelAndRestoreFollowTheBufferedBatches(t *testing.T) {
 		expectSyncedIndex(t, memory, store, 100)
 	})
 }
+
+func TestRestoreCachesItsLargeValuesOnlyOnceItIsCommitted(t *testing.T) {
+	const keyCount, valueBytes = 100, 8 << 10
+	database, key := openDatabase(t, pebblevfs.NewMem()), []byte("000000010")
+	store := database.NewStore(1)
+	appendValues(t, store, keyCount, 10)
+	require.NoError(t, store.StageSnapshot(1, 0, bytes.NewReader(encodeSnapshotOfValues(t, keyCount, valueBytes))))
+	oldValue, err := store.Get(key)
+	require.NoError(t, err, store.CommitStaged(1))
+	newValue, err := store.Get(key)
+	require.NoError(t, err)
+	if missCount := database.GetCacheStats().MissCount; len(oldValue) != 10 || len(newValue) != valueBytes || missCount > 0 {
+		t.Errorf("the values have %d and %d bytes after %d misses, expected 10, %d and none", len(oldValue), len(newValue), missCount, valueBytes)
+	}
+}

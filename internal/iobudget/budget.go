@@ -1,7 +1,7 @@
 // Package iobudget schedules a host's background disk I/O so that its write-ahead log goes first.
 //
 // Background work proceeds in pieces, each of which is synced before its slot is released. A write of the log therefore
-// waits behind at most slotCount pieces, however slow the volume is, and the size of a piece follows the delay that the
+// waits behind at most writeSlotCount pieces, however slow the volume is, and the size of a piece follows the delay that the
 // log observes. See journal/io-budget.md.
 package iobudget
 
@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// slotCount is 2, so that one piece is transferred during the fixed latency of the other's sync.
-	slotCount = 2
+	// writeSlotCount is 2, so that one piece is transferred during the fixed latency of the other's sync.
+	writeSlotCount = 2
 	// slotTimeout frees the slot of an operation that is blocked, as it may be on one file alone.
 	slotTimeout = time.Second
 )
@@ -30,6 +30,7 @@ const (
 
 // Budget is the budget of one host. Its methods may be called concurrently. A nil Budget delays nothing.
 type Budget struct {
+	slotCount  int
 	mutex      sync.Mutex
 	controller controller
 	// active holds the start times of the operations in progress, ascending.
@@ -50,7 +51,12 @@ type waiter struct {
 }
 
 // New returns a budget that has not measured the volume yet.
-func New() *Budget { return &Budget{controller: newController()} }
+func New() *Budget { return NewWithSlots(writeSlotCount) }
+
+// NewWithSlots is New for slotCount concurrent operations.
+func NewWithSlots(slotCount int) *Budget {
+	return &Budget{slotCount: slotCount, controller: newController()}
+}
 
 // GetPieceBytes returns the amount that one operation should read, or write and sync.
 func (b *Budget) GetPieceBytes(priority Priority) int {
@@ -99,7 +105,7 @@ func (b *Budget) acquireSlot(priority Priority, byteCount int) (startedAt time.T
 }
 
 func (b *Budget) hasFreeSlot() bool {
-	index := len(b.active) - slotCount
+	index := len(b.active) - b.slotCount
 	return !b.isProbing && (index < 0 || time.Since(b.active[index]) >= slotTimeout)
 }
 

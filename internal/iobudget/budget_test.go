@@ -89,7 +89,7 @@ func TestBlockedSlotsDelayOnlyBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, unblocked := New(), make(chan struct{})
 		defer close(unblocked)
-		for range slotCount {
+		for range writeSlotCount {
 			go budget.Run(Background, 1, func() error { <-unblocked; return nil }) //nolint:errcheck // it returns nil
 		}
 		synctest.Wait()

@@ -31,6 +31,8 @@ type Storage struct {
 	directory   string
 	snapshots   *snapshot.Store
 	inlineBytes int
+	// viewBudget has the slots of readStream. It is nil until SetBudget.
+	viewBudget *iobudget.Budget
 	// attainedReserveBytes is the largest reserve that the volume has allowed, up to the present target.
 	attainedReserveBytes int64
 
@@ -79,7 +81,9 @@ func openLog(options wal.Options) (*wal.Log, wire.StoredHost, error) {
 }
 
 // SetBudget makes all background I/O use budget. It must precede Run.
-func (s *Storage) SetBudget(budget *iobudget.Budget) { s.snapshots.Budget = budget }
+func (s *Storage) SetBudget(budget *iobudget.Budget) {
+	s.snapshots.Budget, s.viewBudget = budget, newViewBudget()
+}
 
 // GetBudget returns the argument of SetBudget, or nil.
 func (s *Storage) GetBudget() *iobudget.Budget { return s.snapshots.Budget }

@@ -3,19 +3,25 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"math/bits"
+	"runtime"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// readStream holds a slot of the budget while the view reads its database.
+// newViewBudget leaves a host with few cores one that no view takes.
+func newViewBudget() *iobudget.Budget {
+	const coresPerView, maxViewCount = 2, 2
+	return iobudget.NewWithSlots(min(max(runtime.GOMAXPROCS(0)/coresPerView, 1), maxViewCount))
+}
+
+// readStream takes no slot of the writes. A view waits for each of its reads, so it has one request in the volume's queue
+// whatever the size of its piece, and mostly reads from memory. A budget of its own bounds the number of such views.
 func (s *Storage) readStream(work *task.ReadStream) error {
-	// A power of two fills its array.
-	byteCount := min(work.MaxBytes, 1<<(bits.Len(uint(s.GetBudget().GetPieceBytes(work.Priority)))-1))
-	return s.GetBudget().Run(work.Priority, 0, func() (err error) {
-		work.Data, work.Checksum, work.IsLast, err = work.Producer.ReadPiece(byteCount)
+	return s.viewBudget.Run(work.Priority, 0, func() (err error) {
+		work.Data, work.Checksum, work.IsLast, err = work.Producer.ReadPiece(work.MaxBytes)
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -29,9 +30,10 @@ type incomingStream struct {
 	plan    StreamPlan
 	request wire.StreamRequest
 	sink    *task.StreamSink
-	// isLarge says that the payload is known to need largeReceiveSlots.
-	isLarge, isComplete bool
-	heardAt             time.Duration
+	// expectedBytes is the size by which the transfer takes its slots.
+	expectedBytes uint64
+	isComplete    bool
+	heardAt       time.Duration
 }
 
 // EnqueueStream is Enqueue for a snapshot from a view, at or after the index of least.
@@ -147,7 +149,8 @@ func (d *download) matchesDescription(m *wire.StreamDescription) bool {
 // takeStreamSlots reports false if the payload has turned out to need more slots than are free. The download then waits
 // again, and holds no view meanwhile.
 func (r *Receiver) takeStreamSlots(d *download, m *wire.StreamDescription) bool {
-	d.stream.isLarge = m.Snapshot.Size == 0 || m.Snapshot.Size > uint64(r.chunkBytes)
+	// A description without a size is of more than one chunk.
+	d.stream.expectedBytes = cmp.Or(m.Snapshot.Size, max(cmp.Or(m.EstimatedBytes, unknownSize), uint64(r.chunkBytes)+1))
 	if addedSlots := r.countRequiredSlots(d) - d.slots; addedSlots <= 0 || r.hasSlotsFor(d, addedSlots) {
 		d.slots += addedSlots
 		r.usedSlots += addedSlots

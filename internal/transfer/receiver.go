@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// receiveSlots bounds the transfers into one host. A snapshot above Receiver.chunkBytes takes largeReceiveSlots.
+	// receiveSlots bounds the transfers into one host. A file above Receiver.chunkBytes takes largeReceiveSlots. A stream takes
+	// one for each chunksPerSlot, up to that: round trips and a database's syncs take most of the time of a few chunks.
 	receiveSlots      = 16
 	largeReceiveSlots = 6
+	chunksPerSlot     = 4
 )
 
 // Receiver runs the incoming transfers of one host, at most one for each group.
@@ -137,11 +139,21 @@ func (r *Receiver) StartQueued() {
 	r.requestChunks()
 }
 
+// getExpectedBytes returns zero for a stream that has not been described yet.
+func (d *download) getExpectedBytes() uint64 {
+	if d.stream != nil {
+		return d.stream.expectedBytes
+	}
+	return d.snapshot.Size
+}
+
+func (r *Receiver) isLarge(d *download) bool { return d.getExpectedBytes() > uint64(r.chunkBytes) }
+
 func (r *Receiver) countRequiredSlots(d *download) int {
-	if d.stream != nil && d.stream.isLarge || d.stream == nil && d.snapshot.Size > uint64(r.chunkBytes) {
+	if d.stream == nil && r.isLarge(d) {
 		return largeReceiveSlots
 	}
-	return 1
+	return int(min(d.getExpectedBytes()/uint64(chunksPerSlot*r.chunkBytes)+1, largeReceiveSlots))
 }
 
 // hasSlotsFor lets an urgent transfer exceed receiveSlots, so that it waits only for other urgent ones.
@@ -190,13 +202,13 @@ func (r *Receiver) requestChunks() {
 
 // hasBufferFor shares bufferBytes equally among the large snapshots. The slots bound the memory of the small ones.
 func (r *Receiver) hasBufferFor(d *download) bool {
-	if d.slots != largeReceiveSlots || len(d.chunks) == 0 {
+	if !r.isLarge(d) || len(d.chunks) == 0 {
 		return true
 	}
 	largeCount := 0
 	usedBytes := 0
 	for _, other := range r.running {
-		if other.slots == largeReceiveSlots {
+		if r.isLarge(other) {
 			largeCount++
 			usedBytes += other.getBufferedBytes()
 		}
