@@ -48,23 +48,33 @@ func (d watchableDatabase) NewStateMachine(group termraft.GroupID) watchableStor
 	return watchableStore{d.NewStore(group)}
 }
 
-type watchableDisk struct{ fs *pebblevfs.MemFS }
+type watchableDisk struct {
+	fs     *pebblevfs.MemFS
+	hasLog bool
+}
 
 func (d watchableDisk) OpenDatabase(termraft.HostID) (termrafttest.Database[watchableStore], error) {
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: incrementCounters, Configure: func(options *pebble.Options) { configureForFS(options, enableLog(d.fs)) },
+		Apply: incrementCounters, Configure: func(options *pebble.Options) { options.FS, options.DisableWAL = d.fs, !d.hasLog },
 	})
 	return watchableDatabase{database}, err
 }
 
 func (d watchableDisk) CloneAfterPowerLoss(*rand.Rand) termrafttest.DatabaseDisk[watchableStore] {
-	return watchableDisk{d.fs.CrashClone(pebblevfs.CrashCloneCfg{})}
+	return watchableDisk{d.fs.CrashClone(pebblevfs.CrashCloneCfg{}), d.hasLog}
 }
 
 func TestWatchOfADatabaseSkipsNoEvent(t *testing.T) {
+	t.Run("default", func(t *testing.T) { checkWatchOfADatabase(t, false) })
+	t.Run("with Pebble's log", func(t *testing.T) { checkWatchOfADatabase(t, true) })
+}
+
+func checkWatchOfADatabase(t *testing.T, hasLog bool) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := termrafttest.NewCluster(t, termrafttest.Config[watchableStore]{
-			NewDatabaseDisk: func() termrafttest.DatabaseDisk[watchableStore] { return watchableDisk{pebblevfs.NewCrashableMem()} },
+			NewDatabaseDisk: func() termrafttest.DatabaseDisk[watchableStore] {
+				return watchableDisk{pebblevfs.NewCrashableMem(), hasLog}
+			},
 		})
 		model := watchcheck.NewMachine()
 		propose := func(command string) {
@@ -74,7 +84,7 @@ func TestWatchOfADatabaseSkipsNoEvent(t *testing.T) {
 		// afterReset runs while the iterator of a state of several chunks is open.
 		expectMirror := func(host termraft.HostID, mirror *watchcheck.Mirror, expectedResetCount int, afterReset string) {
 			t.Helper()
-			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second) // no timed flush falls between a start and a crash
 			defer cancel()
 			for event, err := range cluster.GetGroup(host, 1).WatchEvents(ctx, mirror.Keys, mirror.GetCursor()) {
 				if err == nil {
@@ -119,5 +129,10 @@ func TestWatchOfADatabaseSkipsNoEvent(t *testing.T) {
 		cluster.RestartHost(2)
 		propose("k0003")
 		expectMirror(2, mirror, 2, "")
+		// A replica that does not repeat the entry of a cursor cannot know whether that entry has had further events.
+		cluster.StopHost(2)
+		cluster.StartHost(2)
+		propose("k0004")
+		expectMirror(2, mirror, 3, "k0005")
 	})
 }

@@ -37,13 +37,23 @@ func addDatabaseInterfaces[M termraft.StateMachine](batches *batchReplica[M], ha
 		batches.applier = entryApplier[M]{batches.replica}
 	}
 	database := &databaseReplica[M]{batchReplica: batches, persistent: persistent}
-	if hashes.hasher == nil {
-		return database
+	stager, isStager := termraft.StateMachine(batches.machine).(termraft.StagedRestorer)
+	staging := &stagingReplica[M]{databaseReplica: database, StagedRestorer: stager}
+	switch {
+	case isStager && hashes.hasher != nil:
+		return &struct {
+			*stagingReplica[M]
+			lockedHasher
+		}{staging, hashes}
+	case isStager:
+		return staging
+	case hashes.hasher != nil:
+		return &struct {
+			*databaseReplica[M]
+			lockedHasher
+		}{database, hashes}
 	}
-	return &struct {
-		*databaseReplica[M]
-		lockedHasher
-	}{database, hashes}
+	return database
 }
 
 type lockedHasher struct {
