@@ -54,19 +54,17 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 	if m.haltErr != nil {
 		return nil, m.haltErr
 	}
+	work.Snapshot.TrailingCount = work.Snapshot.Position.Index - min(m.commandIndex, work.Snapshot.Position.Index)
 	if m.Database != nil {
 		// Also for a full snapshot: a database that is behind the snapshot at a restart needs a Restore.
 		durableIndex, err := m.syncDatabase()
 		if err != nil {
 			return nil, err
 		}
-		work.Snapshot.TrailingCount = work.Snapshot.Position.Index - m.commandIndex
 		if work.Snapshot.IsCheckpoint {
 			header, err := m.selectCheckpoint(&work.Snapshot, durableIndex)
 			return bytes.NewReader(header), err
 		}
-	} else {
-		work.TrailingCount = work.Snapshot.Position.Index - min(m.commandIndex, work.Snapshot.Position.Index)
 	}
 	view, err := m.openStateView(m.sessions.EncodeHeader())
 	if err != nil {
@@ -105,6 +103,7 @@ func (m *Machine) restore(work *task.Restore) {
 	m.Group.RestoreReadCount.Store(0)
 	if work.Err == nil {
 		m.haltErr = nil
+		m.Group.Feed.KeepRecords(m.Group.RestoredIndex.Load(), m.Group.AppliedIndex.Load())
 		m.Group.RestoredIndex.Store(work.Snapshot.Position.Index)
 		m.Group.AppliedIndex.Store(work.Snapshot.Position.Index)
 	}

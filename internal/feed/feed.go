@@ -38,6 +38,8 @@ type Feed struct {
 	compactedIndex uint64
 	// loaded is what an earlier run has recorded, or nil.
 	loaded *wire.SkippedCommands
+	// The records after keptAfterIndex, up to keptLastIndex, were complete before a restore.
+	keptAfterIndex, keptLastIndex uint64
 }
 
 // OpenCursor registers a reader that begins at nextIndex.
@@ -102,6 +104,20 @@ func (f *Feed) LoadSkipped(stored *wire.SkippedCommands) {
 	}
 }
 
+// KeepRecords must precede a change of restoredIndex. This run has applied the log up to appliedIndex, and a restore of
+// its state machine does not change which of those entries are duplicates.
+func (f *Feed) KeepRecords(restoredIndex, appliedIndex uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch afterIndex := f.getLastUnknownIndex(restoredIndex); {
+	case appliedIndex <= afterIndex:
+	case afterIndex <= f.keptLastIndex:
+		f.keptAfterIndex, f.keptLastIndex = min(f.keptAfterIndex, afterIndex), max(f.keptLastIndex, appliedIndex)
+	default:
+		f.keptAfterIndex, f.keptLastIndex = afterIndex, appliedIndex
+	}
+}
+
 // getLastUnknownIndex returns the index after which the records are complete. This run has applied no entry up to
 // restoredIndex, so only the records that were stored with that snapshot say which of them are duplicates.
 func (f *Feed) getLastUnknownIndex(restoredIndex uint64) uint64 {
@@ -129,7 +145,8 @@ func (f *Feed) ListSkipped(lastIndex, restoredIndex uint64) *wire.SkippedCommand
 func (f *Feed) IsSkipped(index, restoredIndex uint64) (bool, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if index <= f.getLastUnknownIndex(restoredIndex) {
+	isKept := max(f.compactedIndex, f.keptAfterIndex) < index && index <= f.keptLastIndex
+	if !isKept && index <= f.getLastUnknownIndex(restoredIndex) {
 		return false, ErrCompacted
 	}
 	_, isSkipped := slices.BinarySearch(f.skippedIndexes, index)

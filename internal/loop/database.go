@@ -2,9 +2,7 @@ package loop
 
 import (
 	"math"
-	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -28,18 +26,10 @@ type database struct {
 	unnamedIDs []uint64
 	// replacedLineage is that of Config.ReplacedLineages, or zero.
 	replacedLineage uint64
-	// replicatedIndex is the last index that every member is known to have stored.
-	replicatedIndex uint64
-	// overdueIndex is that of the last compaction that reached its limit while a reader or a member needed the log after it.
-	// The next compaction waits only for those.
-	overdueIndex uint64
 }
 
 // invalidDatabaseIndex exceeds every limit.
 const invalidDatabaseIndex = math.MaxUint64
-
-// hostRetentionFactor, times Limits.RetainedLogBytes, is the log that the groups of a host share for absent members.
-const hostRetentionFactor = 16
 
 func (l *Loop) handleDatabaseLoaded(work *task.LoadDatabase) {
 	r := l.findRunning(work.Group)
@@ -161,7 +151,6 @@ func (r *replica) awaitsWrite() bool {
 }
 
 func (l *Loop) maintainDatabase(r *replica) {
-	d := &r.machine.database
 	l.tagDatabase(r)
 	l.discardUnnamedSnapshots(r)
 	if !r.raft.IsLeader() {
@@ -170,60 +159,9 @@ func (l *Loop) maintainDatabase(r *replica) {
 	if r.isDatabaseOfLog() {
 		// The stored commit index lags. The group may need a follower to advance it, and that follower a snapshot,
 		// which cannot be taken before the index of the database.
-		r.raft.RestoreCommit(d.index)
+		r.raft.RestoreCommit(r.machine.database.index)
 	}
-	index := r.raft.GetCommit()
-	for _, link := range r.raft.GetLinks() {
-		match, _ := r.raft.GetProgress(link.Host)
-		index = min(index, match)
-	}
-	if index != d.replicatedIndex {
-		d.replicatedIndex = index
-		sendToMembers(r, wire.RetentionNotice{Index: index})
-	}
-}
-
-// retainLogForMembers reports whether a compaction that is due waits for a reader or for a member, even for one that is down.
-// A snapshot's size paces the compaction of other groups. Here the log is compacted within seconds, so that every
-// restart under load would otherwise cost a transfer of the whole database.
-func (l *Loop) retainLogForMembers(r *replica) bool {
-	s, d := &r.snapshots, &r.machine.database
-	if s.compactIndex <= d.replicatedIndex && !l.isLogKeptForReader(r, s.compactIndex) {
-		return false
-	}
-	if d.overdueIndex != 0 && d.overdueIndex == s.stream.lastIndex && !l.isLogRangeNeeded(r, d.overdueIndex, s.compactIndex) {
-		return false
-	}
-	minBytes := uint64(l.config.Limits.RetainedLogBytes)
-	var limitBytes uint64
-	if !l.environment.Space.IsScarce {
-		limitBytes = max(minBytes, hostRetentionFactor*minBytes/uint64(l.environment.GroupCount))
-	}
-	if !l.canCompact(r, s.compactIndex) {
-		limitBytes = max(limitBytes, l.getOverdueLogBytes(s.stateBytes))
-	}
-	if limitBytes > 0 && r.raft.GetAppendedBytes()-s.compactAppendedBytes <= limitBytes {
-		return true
-	}
-	if l.isLogRangeNeeded(r, s.compactIndex, r.raft.GetSnapshot().Position.Index) {
-		d.overdueIndex = s.compactIndex
-	} else {
-		r.extendCompactionToSnapshot() // the member needs a snapshot, and so none of these entries
-	}
-	return false
-}
-
-// isLogRangeNeeded reports whether the next entry of a reader or a member is after baseIndex and at most lastIndex, and space
-// allows keeping it. Only a leader knows the progress of each member.
-func (l *Loop) isLogRangeNeeded(r *replica, baseIndex, lastIndex uint64) bool {
-	if l.environment.Space.IsScarce {
-		return false
-	}
-	isMemberInRange := func(link *raft.Link) bool {
-		match, _ := r.raft.GetProgress(link.Host)
-		return baseIndex <= match && match < lastIndex
-	}
-	return r.group.Feed.HasCursorIn(baseIndex, lastIndex) || r.raft.IsLeader() && slices.ContainsFunc(r.raft.GetLinks(), isMemberInRange)
+	l.announceReplicatedIndex(r)
 }
 
 // OpenDatabaseView passes Work to the state machine of Group, or closes Refused if its database is not known to hold a

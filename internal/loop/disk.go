@@ -86,9 +86,8 @@ type storedSnapshot struct {
 	discardsLog, repairsDamage bool
 	// wasWithdrawn says that a failed write, which may be durable, holds the snapshot's record.
 	wasWithdrawn bool
-	// These are set only for a replica's own snapshot. trailingCount is task.SaveSnapshot.TrailingCount.
-	skipped       *wire.SkippedCommands
-	trailingCount uint64
+	// skipped is set only for a replica's own snapshot.
+	skipped *wire.SkippedCommands
 }
 
 type deletion struct {

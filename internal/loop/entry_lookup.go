@@ -52,13 +52,3 @@ func (event *LookUpEntries) handle(l *Loop) {
 	}
 	event.AfterTerm = r.raft.GetTermAt(event.AfterIndex)
 }
-
-// canCompact reports whether neither a follower nor a reader of the change stream needs the entries up to index.
-func (l *Loop) canCompact(r *replica, index uint64) bool {
-	return r.raft.CanCompact(index) && !l.isLogKeptForReader(r, index)
-}
-
-// isLogKeptForReader reports whether an active reader of the change stream needs an entry up to index, and space allows that.
-func (l *Loop) isLogKeptForReader(r *replica, index uint64) bool {
-	return !l.environment.Space.IsScarce && r.group.Feed.HasCursorIn(r.raft.GetBase().Index, index)
-}

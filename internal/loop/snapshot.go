@@ -45,9 +45,7 @@ type snapshots struct {
 	storedAt   time.Duration
 	stateBytes uint64
 
-	// compactIndex, if not zero, is compacted at compactAt. compactAppendedBytes is appendedBytes at that index.
-	compactIndex, compactAppendedBytes uint64
-	compactAt                          time.Duration
+	compaction compaction
 	// servedAt is the last time that a peer fetched a chunk.
 	servedAt        time.Duration
 	catchUpFailures catchUpFailures
@@ -61,16 +59,8 @@ type snapshots struct {
 
 // hasWork reports whether a compaction, a snapshot or a retry is outstanding at the time now.
 func (s *snapshots) hasWork(now time.Duration) bool {
-	return s.compactIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil ||
+	return s.compaction.dueIndex != 0 || s.candidate != nil || s.isRequested || s.isDamaged || now < s.retryAt || s.catchUpFailures.err != nil ||
 		len(s.outgoing) > 0 || len(s.holds) > 0
-}
-
-// extendCompactionToSnapshot makes the next compaction cover the log up to the current snapshot.
-func (r *replica) extendCompactionToSnapshot() {
-	s, current := &r.snapshots, r.raft.GetSnapshot()
-	s.compactIndex = current.Position.Index
-	s.compactAppendedBytes = s.appendedBytes
-	s.stream.commandIndex = s.compactIndex - max(current.TrailingCount, s.stream.trailingCount)
 }
 
 // maintainSnapshots compacts the log, and schedules a snapshot once the log has outgrown the last one.
@@ -85,35 +75,18 @@ func (l *Loop) maintainSnapshots(r *replica) {
 		return
 	}
 	l.trackReaders(r)
+	l.maintainCompaction(r)
 	logBytes := uint64(r.countLogBytes())
-	isOverdue := logBytes > l.getOverdueLogBytes(current.Size)
-	if s.compactIndex == 0 && current.Position.Index > max(r.raft.GetBase().Index, r.snapshots.stream.lastIndex) {
-		// Entries outlive every call that may wait for them, so a briefly lagging replica still learns its results.
-		r.extendCompactionToSnapshot()
-		s.compactAt = e.Now + compactionDelay.ToDuration(e.ElectionTimeout) - s.confirmationTime
-	}
-	switch {
-	case s.compactIndex == 0 || e.Now < s.compactAt && !l.environment.Space.IsScarce || l.isCompactionWithheld(r):
-	case r.applier.hasDatabase && !l.isLogKeptForCheck(r) && !l.retainLogForMembers(r),
-		!r.applier.hasDatabase && (isOverdue || l.canCompact(r, s.compactIndex)):
-		l.releaseLog(r)
-	}
-	l.compactReleasedLog(r)
 	isDue := (logBytes >= l.getSnapshotLogBytes(r.id, current) || r.hasOutdatedProvenance()) && !l.isBackingOff(r)
 	if r.applier.hasDatabase {
 		// A checkpoint also frees the space of a full snapshot, or of a staged one that the database has not needed.
 		isDue = (isDue || current.HasState() || current.StagedID != 0) && e.Now-s.storedAt >= minCheckpointInterval.ToDuration(e.ElectionTimeout)
 	} else {
-		isDue = isDue && s.compactIndex == 0
+		isDue = isDue && s.compaction.dueIndex == 0
 	}
-	if isDue && (isOverdue || !l.isSnapshotInUse(r)) || s.isRequested || s.isDamaged {
+	if isDue && (l.isLogOverdue(r) || !l.isSnapshotInUse(r)) || s.isRequested || s.isDamaged {
 		l.scheduleSnapshot(r)
 	}
-}
-
-// getOverdueLogBytes returns the growth of the log after which nothing waits for the transfer of snapshotBytes.
-func (l *Loop) getOverdueLogBytes(snapshotBytes uint64) uint64 {
-	return max(uint64(l.config.Limits.RetainedLogBytes), 8*snapshotBytes)
 }
 
 // isSnapshotInUse reports whether a new snapshot would restart the transfer of the current one, or a checkpoint would
@@ -128,14 +101,6 @@ func (l *Loop) isSnapshotInUse(r *replica) bool {
 // shouldSaveCheckpoint reports whether r's next snapshot can leave the state in the state machine's database.
 func (l *Loop) shouldSaveCheckpoint(r *replica) bool {
 	return r.applier.hasDatabase && !r.snapshots.isRequested && !l.isSnapshotInUse(r)
-}
-
-func (r *replica) compactLog(index uint64) {
-	// A leader's commit index can lag a snapshot that it received as a follower.
-	if index > r.raft.GetBase().Index && index <= r.raft.GetCommit() {
-		r.raft.Compact(index)
-		r.stored.hasNewBase = true
-	}
 }
 
 func (l *Loop) canSnapshot(r *replica) bool {
@@ -214,7 +179,7 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	r.applier.retryAt = 0
 	s := &r.snapshots
 	s.storedAt = l.environment.Now
-	s.stream.skipped, s.stream.trailingCount = stored.skipped, stored.trailingCount
+	s.stream.skipped = stored.skipped
 	if stored.snapshot.HasState() {
 		s.stateBytes = stored.snapshot.Size
 		s.isRequested = false // whoever needs a later one asks again
@@ -227,10 +192,14 @@ func (l *Loop) handleSnapshotStored(r *replica, stored *storedSnapshot) {
 	}
 	s.saved = nil
 	if stored.repairsDamage {
-		r.snapshots.isDamaged = false
+		// A rebuild replaces only the state. A reader that finds damage in the log reports it again.
+		isLogIntact := r.machine.rebuild != nil && !s.isDamaged && !r.machine.unappliedLog.isRequested
+		s.isDamaged = false
 		r.raft.SetRepairIndex(0)
-		r.snapshots.compactIndex = 0
-		r.compactLog(stored.snapshot.Position.Index)
+		if !isLogIntact || !r.raft.GetHardState().HasReaders {
+			s.compaction.dueIndex = 0
+			r.compactLog(stored.snapshot.Position.Index)
+		}
 	}
 }
 

@@ -85,14 +85,6 @@ func (l *Loop) mustFreeLog(r *replica, logBytes, snapshotBytes uint64) bool {
 	return l.lacksSpaceToWait() || logBytes > l.getOverdueLogBytes(snapshotBytes) && !isEvidence
 }
 
-// isLogKeptForCheck reports whether a database keeps its log, because an absent voter may have the only state that is
-// independent of an unconfirmed copy's source.
-func (l *Loop) isLogKeptForCheck(r *replica) bool {
-	s := &r.snapshots
-	return r.group.HasHash && r.machine.detector.HasUnconfirmedCopy() && s.compactIndex > r.machine.database.replicatedIndex &&
-		!l.mustFreeLog(r, r.raft.GetAppendedBytes()-s.compactAppendedBytes, s.stateBytes)
-}
-
 func (l *Loop) lacksSpaceToWait() bool {
 	space := &l.environment.Space
 	return space.IsScarce || space.IsFull || space.IsNearlyFull()
@@ -178,7 +170,7 @@ func (l *Loop) storeCandidate(r *replica) {
 	s.savedCheckIndex = c.CheckIndex
 	s.confirmationTime = l.environment.Now - c.savedAt
 	s.saved = &storedSnapshot{
-		snapshot: c.Snapshot, inline: c.Inline, repairsDamage: c.RepairsDamage, trailingCount: c.TrailingCount, skipped: c.skipped,
+		snapshot: c.Snapshot, inline: c.Inline, repairsDamage: c.RepairsDamage, skipped: c.skipped,
 	}
 	r.stored.pending = s.saved
 	l.markDirty(r)
@@ -203,8 +195,8 @@ func (r *replica) keepsDisputedState(offered *wire.Snapshot) bool {
 // isCompactionWithheld reports whether the compaction that is due waits for the confirmation of the stored snapshot.
 func (l *Loop) isCompactionWithheld(r *replica) bool {
 	s := &r.snapshots
-	return r.confirmsBeforeCompaction() && s.compactIndex != 0 && !r.raft.IsSnapshotConfirmed() && !l.isChecked(r, s.checkIndex) &&
-		!l.mustFreeLog(r, r.raft.GetAppendedBytes()-s.compactAppendedBytes, r.raft.GetSnapshot().Size)
+	return r.confirmsBeforeCompaction() && s.compaction.dueIndex != 0 && !r.raft.IsSnapshotConfirmed() && !l.isChecked(r, s.checkIndex) &&
+		!l.mustFreeLog(r, r.countBytesAfterDueIndex(), r.raft.GetSnapshot().Size)
 }
 
 // getAwaitedCheckIndex returns the least index of a check for which a candidate or a compaction waits, or zero.

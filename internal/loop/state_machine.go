@@ -14,8 +14,7 @@ type machineState struct {
 	rebuild  *rebuild             // nil unless one is in progress
 
 	unappliedLog unappliedLog
-	// noticeRequestTerm is the last term in which requestRetentionNotice has sent a request.
-	noticeRequestTerm uint64
+	retention    retentionFacts
 }
 
 func (l *Loop) startStateMachine(r *replica) {
@@ -36,7 +35,6 @@ func (l *Loop) startStateMachine(r *replica) {
 func (l *Loop) maintainStateMachine(r *replica) {
 	if r.applier.hasDatabase {
 		l.maintainDatabase(r)
-		l.requestRetentionNotice(r)
 	}
 	if r.machine.detector != nil {
 		l.maintainHashChecks(r)
@@ -50,30 +48,13 @@ func (l *Loop) maintainStateMachine(r *replica) {
 	}
 }
 
-// requestRetentionNotice asks the leader, once in each term, for the replicated index that a compaction waits for. The
-// leader announces only changes of that index, so it answers a notice that resets its own value to zero.
-func (l *Loop) requestRetentionNotice(r *replica) {
-	m, s := &r.machine, &r.snapshots
-	isWaiting := m.database.replicatedIndex == 0 && s.compactIndex != 0 && l.environment.Now >= s.compactAt
-	if isWaiting && r.raft.GetLeaderLink() != nil && m.noticeRequestTerm != r.raft.GetTerm() {
-		m.noticeRequestTerm = r.raft.GetTerm()
-		raft.SendToLeader(&r.raft, wire.LaneControl, wire.RetentionNotice{})
-	}
-}
-
 // handleStateMessage processes the RetentionNotice or the StateHash in l.decoder.
 func (l *Loop) handleStateMessage(r *replica, from *raft.Link) {
 	if l.envelope.Kind == wire.KindStateHash {
 		wire.Dispatch(&l.decoder, wire.DecodeStateHash, func(m wire.StateHash) { l.recordHash(r, from.Host, m) })
 		return
 	}
-	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) {
-		if m.Index == wire.ReaderNoticeIndex {
-			l.recordReader(r)
-		} else {
-			r.machine.database.replicatedIndex = m.Index
-		}
-	})
+	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) { l.handleRetentionNotice(r, from, m) })
 }
 
 func sendToMembers[B wire.Body](r *replica, body B) {

@@ -16,23 +16,20 @@ type streamRetention struct {
 	retainedBytes             uint64
 	// lastIndex and appendedBytes describe the end of the last span that was ever added.
 	lastIndex, appendedBytes uint64
-	// recoveredSpans are the log that the previous run had retained, until the first releaseLog. No appendedBytes counts them.
+	// recoveredSpans are the log that the previous run had retained, until the first retainDueLog. No appendedBytes counts them.
 	recoveredSpans []wire.LogSpan
 	// marks divide the log after lastIndex into the next spans.
 	marks []logMark
-	// trailingCount and skipped are those of the current storedSnapshot.
-	trailingCount uint64
-	skipped       *wire.SkippedCommands
-	// commandIndex is that of the last command of the compaction that is due.
-	commandIndex uint64
+	// skipped is that of the current storedSnapshot.
+	skipped *wire.SkippedCommands
 }
 
 // spansPerRetention is the number of spans that fill Limits.StreamRetentionBytes. The sizes of the entries within one
 // span are taken as equal.
 const spansPerRetention = 16
 
-// logMark holds raft.GetAppendedBytes at index.
-type logMark struct{ index, appendedBytes uint64 }
+// logMark holds raft.GetAppendedBytes at the entry with index and term.
+type logMark struct{ index, term, appendedBytes uint64 }
 
 // retainedSpan is the part of the log whose compaction was due at retainedAt.
 type retainedSpan struct {
@@ -50,15 +47,28 @@ func newStreamRetention(stored *wire.StoredGroup) streamRetention {
 			s.recoveredSpans = append(s.recoveredSpans, span)
 		} else if stored.HardState.HasReaders {
 			appendedBytes += span.Bytes
-			s.marks = append(s.marks, logMark{index: span.LastIndex, appendedBytes: appendedBytes})
+			s.marks = append(s.marks, logMark{index: span.LastIndex, term: findStoredTerm(stored, span.LastIndex), appendedBytes: appendedBytes})
 		}
 	}
 	return s
 }
 
-func (l *Loop) recordReader(r *replica) {
-	r.snapshots.stream.readerSeenAt = l.environment.Now
-	if !r.raft.GetHardState().HasReaders {
+func findStoredTerm(stored *wire.StoredGroup, index uint64) uint64 {
+	for _, start := range slices.Backward(stored.TermStarts) {
+		if start.Index <= index {
+			return start.Term
+		}
+	}
+	return stored.Base.Term
+}
+
+// recordReader takes a reader that a replica of the group had the time age ago.
+func (l *Loop) recordReader(r *replica, age time.Duration) {
+	s, seenAt := &r.snapshots.stream, l.environment.Now-age
+	if r.raft.GetHardState().HasReaders {
+		s.readerSeenAt = max(s.readerSeenAt, seenAt)
+	} else if age == 0 || age < l.config.Limits.StreamRetention {
+		s.readerSeenAt = seenAt
 		r.raft.SetHasReaders(true)
 		l.markDirty(r)
 	}
@@ -74,7 +84,7 @@ func (l *Loop) trackReaders(r *replica) {
 		}
 		return
 	}
-	l.recordReader(r)
+	l.recordReader(r, 0)
 	if s.announcedAt == 0 || e.Now-s.announcedAt >= e.ElectionTimeout {
 		s.announcedAt = e.Now
 		sendToMembers(r, wire.RetentionNotice{Index: wire.ReaderNoticeIndex})
@@ -90,62 +100,56 @@ func (l *Loop) markLog(r *replica) {
 	if count := len(s.marks); count > 0 {
 		previousBytes = s.marks[count-1].appendedBytes
 	}
-	index := max(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1) // the truncation of a later entry lowers the appended bytes
+	index := max(r.raft.GetCommit(), r.raft.GetFirstInMemory()-1) // the truncation of an entry in memory lowers the appended bytes
 	if bytes := r.countAppendedBytesUpTo(index); bytes > previousBytes+uint64(l.config.Limits.StreamRetentionBytes/spansPerRetention) {
-		s.marks = append(s.marks, logMark{index: index, appendedBytes: bytes})
+		s.marks = append(s.marks, logMark{index: index, term: r.raft.GetTermAt(index), appendedBytes: bytes})
 	}
 }
 
-// releaseLog hands the compaction that is due to the retention.
-func (l *Loop) releaseLog(r *replica) {
-	s, due := &r.snapshots.stream, &r.snapshots
+// retainDueLog divides the due log into spans.
+func (l *Loop) retainDueLog(r *replica) {
+	s, due := &r.snapshots.stream, &r.snapshots.compaction
+	retainEntries := func(lastIndex, bytes uint64) {
+		s.spans = append(s.spans, retainedSpan{lastIndex: lastIndex, bytes: bytes, retainedAt: l.environment.Now, commandIndex: min(due.commandIndex, lastIndex)})
+		s.retainedBytes += bytes
+	}
+	addSpan := func(lastIndex, appendedBytes uint64) {
+		retainEntries(lastIndex, appendedBytes-min(s.appendedBytes, appendedBytes))
+		s.lastIndex, s.appendedBytes = lastIndex, appendedBytes
+	}
 	for _, span := range s.recoveredSpans {
-		s.retainEntries(span.LastIndex, span.Bytes, l.environment.Now)
+		retainEntries(span.LastIndex, span.Bytes)
 	}
 	s.recoveredSpans = nil
-	for _, mark := range s.marks {
-		if s.lastIndex < mark.index && mark.index < due.compactIndex && mark.appendedBytes < due.compactAppendedBytes {
-			s.addSpan(mark, l.environment.Now)
+	s.marks = slices.DeleteFunc(s.marks, func(mark logMark) bool {
+		switch {
+		case mark.appendedBytes > due.appendedBytes:
+		case mark.index > r.raft.GetLastIndex() || mark.index >= r.raft.GetBase().Index && r.raft.GetTermAt(mark.index) != mark.term:
+			s.appendedBytes = max(s.appendedBytes, mark.appendedBytes) // a leader has overwritten these entries on the disk
+			return true
+		case s.lastIndex < mark.index && mark.index < due.dueIndex && mark.appendedBytes < due.appendedBytes:
+			addSpan(mark.index, mark.appendedBytes)
 		}
-	}
-	s.marks = slices.DeleteFunc(s.marks, func(mark logMark) bool { return mark.index <= due.compactIndex })
-	s.addSpan(logMark{index: due.compactIndex, appendedBytes: due.compactAppendedBytes}, l.environment.Now)
+		return mark.index <= due.dueIndex
+	})
+	addSpan(due.dueIndex, due.appendedBytes)
 	s.lastIndex = min(s.lastIndex, r.raft.GetCommit())
-	due.compactIndex = 0
 }
 
-func (s *streamRetention) addSpan(end logMark, now time.Duration) {
-	s.retainEntries(end.index, end.appendedBytes-min(s.appendedBytes, end.appendedBytes), now)
-	s.lastIndex, s.appendedBytes = end.index, end.appendedBytes
-}
-
-func (s *streamRetention) retainEntries(lastIndex, bytes uint64, now time.Duration) {
-	s.spans = append(s.spans, retainedSpan{lastIndex: lastIndex, bytes: bytes, retainedAt: now, commandIndex: min(s.commandIndex, lastIndex)})
-	s.retainedBytes += bytes
-}
-
-// compactReleasedLog drops the entries that no reader may still ask for.
-func (l *Loop) compactReleasedLog(r *replica) {
-	s, limits := &r.snapshots.stream, &l.config.Limits
-	if len(s.spans) == 0 {
-		return
+// findEndOfRetention returns the last index of the spans that no reader may still ask for.
+func (l *Loop) findEndOfRetention(r *replica) uint64 {
+	s, limits, baseIndex := &r.snapshots.stream, &l.config.Limits, r.raft.GetBase().Index
+	if !r.raft.GetHardState().HasReaders || l.environment.Space.IsScarce {
+		return s.spans[len(s.spans)-1].lastIndex
 	}
-	baseIndex := r.raft.GetBase().Index
-	index := s.spans[len(s.spans)-1].lastIndex
-	if r.raft.GetHardState().HasReaders && !l.environment.Space.IsScarce {
-		index = s.findEndOfExcess(baseIndex, uint64(limits.StreamRetentionBytes))
-		for _, span := range s.spans {
-			if l.environment.Now-span.retainedAt < limits.StreamRetention || r.group.Feed.HasCursorIn(baseIndex, span.lastIndex) {
-				break
-			}
-			index = max(index, span.commandIndex)
+	index := s.findEndOfExcess(baseIndex, uint64(limits.StreamRetentionBytes))
+	for _, span := range s.spans {
+		if l.environment.Now-span.retainedAt < limits.StreamRetention || r.group.Feed.HasCursorIn(baseIndex, span.lastIndex) {
+			break
 		}
+		index = max(index, span.commandIndex)
 	}
-	if (index > baseIndex || s.spans[0].lastIndex <= index) && !l.isLogHeldForFetch(r, index) {
-		s.dropSpans(baseIndex, index)
-		r.compactLog(index)
-		r.group.Feed.ForgetEntries(r.raft.GetBase().Index)
-	}
+	return index
 }
 
 // findEndOfExcess returns the index, at least baseIndex, after which at most limitBytes are retained.

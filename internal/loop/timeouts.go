@@ -15,6 +15,8 @@ const (
 	stampComparisonInterval = timing.ET / 2
 	// compactionDelay makes entries outlive every call that may wait for them.
 	compactionDelay = 2 * timing.ET
+	// retentionQueryInterval bounds how often a replica asks its group for what its compaction depends on.
+	retentionQueryInterval = 10 * timing.ET
 	// minCheckpointInterval bounds the rate of a database's syncs. It equals compactionDelay, before which a checkpoint
 	// frees no space.
 	minCheckpointInterval = 2 * timing.ET

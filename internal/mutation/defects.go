@@ -168,5 +168,5 @@ var protocolDefects = []defect{
 		"l.limitWritten(commit)", "l.limitWritten(commit)\nl.durable = snapshot.Position.Index",
 	},
 	{"transfer leaks its slots", "transfer/receiver.go", "r.usedSlots -= transfer.slots", ""},
-	{"stuck transfer blocks compaction", "loop/snapshot.go", "isOverdue := logBytes >", "isOverdue := 0 >"},
+	{"stuck transfer blocks compaction", "loop/compaction.go", "return uint64(r.countLogBytes()) >", "return 0 >"},
 }

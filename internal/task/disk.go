@@ -59,8 +59,6 @@ type SaveSnapshot struct {
 	View     io.WriterTo
 	Inline   []byte
 	Err      error
-	// TrailingCount is Snapshot.TrailingCount for a state machine without a database, whose snapshots do not store it.
-	TrailingCount uint64
 	// CheckIndex is the least index of a hash check that covers the snapshot.
 	CheckIndex uint64
 	// IsLimitedToSpareSpace says that the snapshot fails rather than take the space that commands need, beyond its

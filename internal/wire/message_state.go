@@ -1,7 +1,17 @@
 package wire
 
 // RetentionNotice tells a follower that every member has stored the entries up to Index.
-type RetentionNotice struct{ Index uint64 }
+// The other fields need a finalized protocol version 6.
+type RetentionNotice struct {
+	Index uint64
+	// IsQuery asks a leader for its notice, and any member for the group's last reader. Index is then zero.
+	IsQuery bool
+	// ReaderAgeMicroseconds is the time since the reader of a notice with ReaderNoticeIndex.
+	ReaderAgeMicroseconds uint64
+	// LaggingHosts are the members that have not reached the leader's snapshot, and LaggingIndexes the ends of their logs.
+	LaggingHosts   []HostID
+	LaggingIndexes []uint64
+}
 
 // ReaderNoticeIndex makes a RetentionNotice say instead that its sender has a reader of the change stream. It needs
 // protocol version 5.
@@ -11,11 +21,17 @@ const ReaderNoticeIndex = 1<<64 - 1
 func (RetentionNotice) Kind() MessageKind { return KindRetentionNotice }
 
 // AppendTo implements Body.
-func (m RetentionNotice) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Index) }
+func (m RetentionNotice) AppendTo(buffer []byte) []byte {
+	fields := NewFieldEncoder(AppendUvarint(buffer, m.Index))
+	m.visitFields(&fields)
+	return fields.FinishList()
+}
 
 // DecodeRetentionNotice reads the body of a KindRetentionNotice message.
 func DecodeRetentionNotice(d *Decoder) RetentionNotice {
-	return RetentionNotice{Index: d.ReadUvarint()}
+	m := RetentionNotice{Index: d.ReadUvarint()}
+	d.ReadFields(m.visitFields)
+	return m
 }
 
 // StateHash is the hash of the sender's state after the entry at Index. With Index zero, it asks the leader to append

@@ -54,6 +54,13 @@ func (m *ChunkRequest) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Required(1), &m.ReleasedOffset)
 }
 
+func (m *RetentionNotice) visitFields(c *FieldCodec) {
+	c.VisitBool(Required(1), &m.IsQuery)
+	VisitUvarint(c, Ignorable(2), &m.ReaderAgeMicroseconds)
+	VisitList(c, Ignorable(3), &m.LaggingHosts)
+	VisitList(c, Ignorable(4), &m.LaggingIndexes)
+}
+
 func (m *StateHash) visitFields(c *FieldCodec) {
 	c.VisitBool(Required(1), &m.IsUnconfirmedCopy)
 }

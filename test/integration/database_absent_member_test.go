@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // absentMemberGroup is the last of 16 groups, so it keeps 64 MiB of log for a member that is down.
@@ -72,7 +71,7 @@ func TestLaggingMemberNeedsNoSnapshotWhileAnotherIsDown(t *testing.T) {
 }
 
 func TestLaggingMemberNeedsNoSnapshotFromANewLeaderWhileAnotherIsDown(t *testing.T) {
-	knownissue.ExpectFailure(t, "snapshots, expected 0", func(t *testing.T) { checkLaggingMemberNeedsNoSnapshot(t, true) })
+	checkLaggingMemberNeedsNoSnapshot(t, true)
 }
 
 func checkLaggingMemberNeedsNoSnapshot(t *testing.T, changesLeader bool) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // retainEntryForHost3 starts a database group, and commits an entry at index while host 3 is stopped.
@@ -58,23 +57,19 @@ func TestRestartedFollowerOfAnIdleDatabaseGroupReleasesItsLog(t *testing.T) {
 
 // Host 2 is isolated when the leader announces that host 3 has caught up.
 func TestReconnectedFollowerOfAnIdleDatabaseGroupReleasesItsLog(t *testing.T) {
-	const failure = "host 2 keeps its log"
-	knownissue.ExpectFailure(t, failure, func(t *testing.T) {
-		o := options{hostCount: 5, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
-		runCluster(t, o, func(t *testing.T, c *fixture) {
-			index, databases := c.retainEntryForHost3()
-			c.IsolateHost(2)
-			c.StartHost(3)
-			c.startHashedGroup(3, databases[3])
-			time.Sleep(20 * electionTimeout)
-			c.HealNetwork()
-			time.Sleep(20 * electionTimeout)
-			requireNoError(t, c.GetGroup(2, databaseGroup).ReadBarrier(t.Context()))
-			_, err := c.GetHost(4).ReadStoredEntries(databaseGroup, index, index)
-			expectError(t, err, termraft.ErrCompacted)
-			_, err = c.GetHost(2).ReadStoredEntries(databaseGroup, index, index)
-			expectTrue(t, err != nil, failure)
-			expectError(t, err, termraft.ErrCompacted)
-		})
+	o := options{hostCount: 5, configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		index, databases := c.retainEntryForHost3()
+		c.IsolateHost(2)
+		c.StartHost(3)
+		c.startHashedGroup(3, databases[3])
+		time.Sleep(20 * electionTimeout)
+		c.HealNetwork()
+		time.Sleep(20 * electionTimeout)
+		requireNoError(t, c.GetGroup(2, databaseGroup).ReadBarrier(t.Context()))
+		_, err := c.GetHost(4).ReadStoredEntries(databaseGroup, index, index)
+		expectError(t, err, termraft.ErrCompacted)
+		_, err = c.GetHost(2).ReadStoredEntries(databaseGroup, index, index)
+		expectError(t, err, termraft.ErrCompacted)
 	})
 }

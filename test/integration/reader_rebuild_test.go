@@ -4,8 +4,6 @@ import (
 	"context"
 	"testing"
 	"time"
-
-	"github.com/lorimer-scheduling/termraft"
 )
 
 func TestReaderWaitsThroughARebuild(t *testing.T) {
@@ -14,9 +12,11 @@ func TestReaderWaitsThroughARebuild(t *testing.T) {
 		c.IsolateHost(3)
 		lastIndex := c.getStatus(3).AppliedIndex
 		reader := c.openEntryReader(t.Context(), 3, lastIndex)
+		var entryIndex uint64
 		readResult, rebuildResult := make(chan error), make(chan error)
 		go func() {
-			_, err, _ := reader.next()
+			entry, err, _ := reader.next()
+			entryIndex = entry.Index
 			readResult <- err
 		}()
 		c.commit(1, 0)
@@ -30,11 +30,9 @@ func TestReaderWaitsThroughARebuild(t *testing.T) {
 		}
 		c.HealNetwork()
 		rebuildErr, readErr := <-rebuildResult, <-readResult
-		if isCancelled {
-			requireNoError(t, readErr)
-		} else {
+		if requireNoError(t, readErr); !isCancelled {
 			requireNoError(t, rebuildErr)
-			expectError(t, readErr, termraft.ErrCompacted)
 		}
+		expectEqual(t, "the index that the reader gets", entryIndex, lastIndex+1)
 	})
 }

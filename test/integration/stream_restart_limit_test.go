@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestRetainedLogStaysWithinItsLimitAcrossRestarts(t *testing.T) {
@@ -102,14 +101,12 @@ func TestFirstReaderSurvivesACrashBeforeHousekeeping(t *testing.T) {
 }
 
 func TestFirstReaderSurvivesACrashBeforeTheNextSync(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(_ *testing.T, c *fixture) {
-			c.setLeader(1)
-			position := c.commitAndGetPosition()
-			time.Sleep(electionTimeout)
-			c.StallDisk(3)
-			c.expectRetentionAfterCrash(position, 10*time.Millisecond)
-		})
+	runCluster(t, options{configure: limitRetentionWithoutAutomaticSnapshots}, func(_ *testing.T, c *fixture) {
+		c.setLeader(1)
+		position := c.commitAndGetPosition()
+		time.Sleep(electionTimeout)
+		c.StallDisk(3)
+		c.expectRetentionAfterCrash(position, 10*time.Millisecond)
 	})
 }
 
@@ -118,9 +115,7 @@ func TestRetentionDoesNotCountTruncatedEntries(t *testing.T) {
 }
 
 func TestRetentionDoesNotCountEntriesThatAreTruncatedAfterARestart(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		checkRetentionAfterTruncation(t, func(c *fixture) { c.RestartHost(1) })
-	})
+	checkRetentionAfterTruncation(t, func(c *fixture) { c.RestartHost(1) })
 }
 
 // checkRetentionAfterTruncation leaves host 1 with an uncommitted entry of 4 MiB, which the next leader overwrites.

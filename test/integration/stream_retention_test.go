@@ -8,16 +8,13 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
-
-const retentionFailure = "ReadEntries returned ErrCompacted within the retention"
 
 // expectRetainedEntry checks err, which a reader of a retained entry has received.
 func expectRetainedEntry(t *testing.T, err error) {
 	t.Helper()
 	if errors.Is(err, termraft.ErrCompacted) {
-		t.Fatal(retentionFailure)
+		t.Fatal("ReadEntries returned ErrCompacted within the retention")
 	}
 	requireNoError(t, err)
 }
@@ -154,36 +151,32 @@ func TestReaderOfAnIdleGroupResumesAtItsLastCommand(t *testing.T) {
 }
 
 func TestReaderOfAnIdleGroupResumesAfterARestart(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		o := options{configure: func(config *termraft.Config) { config.ChangeStreamRetention = 10 * time.Second }}
-		runCluster(t, o, func(t *testing.T, c *fixture) {
-			c.setLeader(1)
-			position := c.commitAndGetPosition()
-			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-			c.setLeader(2)
-			time.Sleep(electionTimeout)
-			requireNoError(t, c.saveSnapshot())
-			c.RestartHost(1)
-			for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
-				expectError(t, err, context.DeadlineExceeded)
-			}
-			c.commit(1, 0)
-			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
-		})
+	o := options{configure: func(config *termraft.Config) { config.ChangeStreamRetention = 10 * time.Second }}
+	runCluster(t, o, func(t *testing.T, c *fixture) {
+		c.setLeader(1)
+		position := c.commitAndGetPosition()
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		c.setLeader(2)
+		time.Sleep(electionTimeout)
+		requireNoError(t, c.saveSnapshot())
+		c.RestartHost(1)
+		for _, err := range c.getReplica(1).ReadEntries(newTimeout(t, 25*time.Second), position) {
+			expectError(t, err, context.DeadlineExceeded)
+		}
+		c.commit(1, 0)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
 	})
 }
 
 func TestRetainedSessionCommandsAreReadableAfterARebuild(t *testing.T) {
-	knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) {
-		runCluster(t, options{}, func(t *testing.T, c *fixture) {
-			c.proposeSessionCommands(1)
-			requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
-			c.compactLog(100)
-			requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
-			requireNoError(t, c.GetHost(3).RebuildReplica(newTimeout(t, recoveryBound), 1))
-			c.WaitForReplicas(1)
-			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
-		})
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		c.proposeSessionCommands(1)
+		requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+		c.compactLog(100)
+		requireNoError(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
+		requireNoError(t, c.GetHost(3).RebuildReplica(newTimeout(t, recoveryBound), 1))
+		c.WaitForReplicas(1)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(3), termraft.Position{}))
 	})
 }
 
@@ -242,6 +235,6 @@ func TestReplicaThatWasDownDuringAReadKeepsItsLog(t *testing.T) {
 	}
 	t.Run("control", func(t *testing.T) { runCase(t, false) })
 	t.Run("down", func(t *testing.T) {
-		knownissue.ExpectFailure(t, retentionFailure, func(t *testing.T) { runCase(t, true) })
+		runCase(t, true)
 	})
 }
