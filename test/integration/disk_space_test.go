@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -46,7 +47,8 @@ func (c *fixture) waitForFullDisks(hosts ...hostID) {
 	})
 }
 
-// proposeUntilRefused sends bursts to group 1 through all hosts, until one is refused. No call may fail in another way.
+// proposeUntilRefused sends bursts to group 1 through all hosts, until one is refused. No call may fail to commit
+// for another reason.
 func (c *fixture) proposeUntilRefused() {
 	c.t.Helper()
 	term := c.setLeader(1).Status().Term
@@ -56,8 +58,12 @@ func (c *fixture) proposeUntilRefused() {
 			futures = append(futures, c.getReplica(hostID(i%3+1)).ProposeAsync(newPayload(128<<10)))
 		}
 		isRefused := false
-		for _, future := range futures {
-			if result, err := future.Wait(); err != nil {
+		for i, future := range futures {
+			if result, err := future.Wait(); err != nil && result.Outcome == termraft.Committed {
+				// The volume of the calling follower has filled up before those of the other two hosts.
+				expectError(c.t, err, request.ErrNotStored)
+				expectTrue(c.t, c.GetHost(hostID(i%3+1)).Stats().DiskFull, "host %d has space, but reports %v", i%3+1, err)
+			} else if err != nil {
 				expectError(c.t, err, termraft.ErrDiskFull)
 				// As with ErrOverloaded, a call stays Unknown if the previous leader has not answered it.
 				hasNewTerm := max(c.getStatus(1).Term, c.getStatus(2).Term, c.getStatus(3).Term) > term
