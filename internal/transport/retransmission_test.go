@@ -108,6 +108,7 @@ func TestLinkThatStallsRepeatedlyIsRelayedUntilItLosesNoSYN(t *testing.T) {
 			expectEqual(t, "the link is relayed", source.isRelayed(2), false)
 			network.Stall(formatAddress(1), formatAddress(2))
 			source.sendText(2, "stalled")
+			synctest.Wait() // the check of the sender covers only the frames that have been written
 			source.SetSuspected(2, true)
 			time.Sleep(2 * minKeepaliveWait)
 			source.SetSuspected(2, false)
