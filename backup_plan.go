@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/backup"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -80,7 +81,7 @@ func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups b
 		usedIDs = catalog.CollectUsedIDs(records)
 	}
 	for _, record := range records {
-		if record.State == catalog.GroupCreated {
+		if record.State == catalogstate.GroupCreated {
 			groups[GroupID(record.ID)] = new(host.DescribeBackupGroup(record))
 		}
 	}
@@ -91,8 +92,8 @@ func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups b
 }
 
 // addForgottenGroups reads each suspected record again, because the local log may be of a group that is newer than records.
-func (h *Host) addForgottenGroups(ctx context.Context, groups backupGroups, records []*catalog.GroupRecord) error {
-	listForgotten := func(records []*catalog.GroupRecord) (forgotten []*catalog.GroupRecord) {
+func (h *Host) addForgottenGroups(ctx context.Context, groups backupGroups, records []*catalogstate.GroupRecord) error {
+	listForgotten := func(records []*catalogstate.GroupRecord) (forgotten []*catalogstate.GroupRecord) {
 		h.agent.Use(func(agent *catalog.Agent) { forgotten = agent.ListForgottenGroups(records) })
 		return forgotten
 	}
@@ -106,7 +107,7 @@ func (h *Host) addForgottenGroups(ctx context.Context, groups backupGroups, reco
 			group.VoterCount, group.Hosts, group.IsForgotten = 0, nil, true // the record describes another group
 			group.LeaderZones = nil
 		}
-		if group.IsForgotten || current[0].State == catalog.GroupCreated {
+		if group.IsForgotten || current[0].State == catalogstate.GroupCreated {
 			groups[GroupID(record.ID)] = &group
 		}
 	}

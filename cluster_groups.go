@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -95,13 +96,13 @@ func (h *Host) LocateGroup(ctx context.Context, id GroupID) (GroupLocation, erro
 	return describeRecord(records[0]), nil
 }
 
-func describeRecord(record *catalog.GroupRecord) GroupLocation {
+func describeRecord(record *catalogstate.GroupRecord) GroupLocation {
 	location := describeLocation(GroupID(record.ID), &record.Members)
 	location.VoterCount, location.LeaderZones = record.VoterCount, slices.Clone(record.LeaderZones)
 	return location
 }
 
-func describeLocation(id GroupID, members *catalog.Members) GroupLocation {
+func describeLocation(id GroupID, members *catalogstate.Members) GroupLocation {
 	return GroupLocation{ID: id, Voters: convertIDs[HostID](members.Voters), Others: convertIDs[HostID](members.Others)}
 }
 

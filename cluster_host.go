@@ -7,6 +7,7 @@ import (
 	"maps"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func (h *Host) DescribeHost(ctx context.Context, id HostID) (ClusterHost, error)
 	ctx, cancel := h.limitContext(ctx)
 	defer cancel()
 	_, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.FetchHosts(wire.HostID(id)) })
-	var record catalog.HostRecord
+	var record catalogstate.HostRecord
 	var isKnown bool
 	if err == nil || errors.Is(err, ErrTimeout) {
 		h.agent.Use(func(agent *catalog.Agent) { record, isKnown = agent.FindHostRecord(wire.HostID(id)) })
@@ -31,7 +32,7 @@ func (h *Host) DescribeHost(ctx context.Context, id HostID) (ClusterHost, error)
 }
 
 // describeHostRecord omits the addresses with which a copy of a cluster would send its clients to the original.
-func (h *Host) describeHostRecord(record catalog.HostRecord) ClusterHost {
+func (h *Host) describeHostRecord(record catalogstate.HostRecord) ClusterHost {
 	if h.registry.MayLeadToOriginal(record.ID, record.Address) {
 		record.Address = ""
 		record.Metadata = nil

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	planner "github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -139,7 +140,7 @@ func (h *Host) DescribePlacement(ctx context.Context) (PlacementStatus, error) {
 	ctx, cancel := h.limitContext(ctx)
 	defer cancel()
 	groups, err := h.callAgent(ctx, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(true) })
-	var hosts []catalog.HostRecord
+	var hosts []catalogstate.HostRecord
 	if err == nil {
 		h.agent.Use(func(agent *catalog.Agent) {
 			hosts = agent.Describe().Hosts
@@ -149,10 +150,10 @@ func (h *Host) DescribePlacement(ctx context.Context) (PlacementStatus, error) {
 	if err != nil {
 		return PlacementStatus{}, wrapError(err, "describe the placement of cluster %q", h.config.ClusterID)
 	}
-	return describePlacement(catalog.BuildView(hosts, groups), groups), nil
+	return describePlacement(catalogstate.BuildView(hosts, groups), groups), nil
 }
 
-func describePlacement(view *planner.View, groups []*catalog.GroupRecord) PlacementStatus {
+func describePlacement(view *planner.View, groups []*catalogstate.GroupRecord) PlacementStatus {
 	plan := planner.MakePlan(view)
 	status := PlacementStatus{
 		ActiveMoves: []Move{}, PlannedMoves: []Move{}, BlockedGroups: []BlockedGroup{}, RepairPaused: plan.IsMassFailure,
@@ -183,10 +184,10 @@ func describePlacement(view *planner.View, groups []*catalog.GroupRecord) Placem
 }
 
 // countGroups adds the groups and their moves to s, and returns the number of replicas of each host.
-func (s *PlacementStatus) countGroups(groups []*catalog.GroupRecord) map[wire.HostID]int {
+func (s *PlacementStatus) countGroups(groups []*catalogstate.GroupRecord) map[wire.HostID]int {
 	replicaCounts := map[wire.HostID]int{}
 	for _, record := range groups {
-		if record.State != catalog.GroupCreated {
+		if record.State != catalogstate.GroupCreated {
 			continue
 		}
 		s.GroupCount++

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 )
 
 // HostState is the standing of a host in the catalog. It does not say whether the host is running.
@@ -13,13 +14,13 @@ type HostState string
 // The states of a host.
 const (
 	// HostActive says that the host has registered.
-	HostActive = HostState(catalog.HostActive)
+	HostActive = HostState(catalogstate.HostActive)
 	// HostAwaited says that a new catalog creates no group until the host has reported which groups it stores.
-	HostAwaited = HostState(catalog.HostAwaited)
+	HostAwaited = HostState(catalogstate.HostAwaited)
 	// HostLost says that the host's data was given up, by [Host.DeclareHostLost] or [RecoverDataDir].
-	HostLost = HostState(catalog.HostLost)
+	HostLost = HostState(catalogstate.HostLost)
 	// HostDecommissioned says that [Host.DecommissionHost] has retired the host.
-	HostDecommissioned = HostState(catalog.HostDecommissioned)
+	HostDecommissioned = HostState(catalogstate.HostDecommissioned)
 )
 
 // ClusterHost is the catalog's record of one host.
@@ -55,7 +56,7 @@ func (h *Host) DescribeCluster(ctx context.Context) (ClusterStatus, error) {
 }
 
 // describeCluster also returns the records from which Groups is derived.
-func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalog.GroupRecord, error) {
+func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalogstate.GroupRecord, error) {
 	callContext, cancel := h.limitContext(ctx)
 	defer cancel()
 	records, err := h.callAgent(callContext, func(agent *catalog.Agent) *catalog.Call { return agent.Synchronize(true) })
@@ -76,12 +77,12 @@ func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalog.G
 	return status, records, nil
 }
 
-func (h *Host) addRecords(s *ClusterStatus, hosts []catalog.HostRecord, groups []*catalog.GroupRecord) {
+func (h *Host) addRecords(s *ClusterStatus, hosts []catalogstate.HostRecord, groups []*catalogstate.GroupRecord) {
 	for _, record := range hosts {
 		s.Hosts = append(s.Hosts, h.describeHostRecord(record))
 	}
 	for _, record := range groups {
-		if record.State == catalog.GroupCreated {
+		if record.State == catalogstate.GroupCreated {
 			s.Groups = append(s.Groups, describeRecord(record))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -69,13 +70,13 @@ func (h *Host) SurveyCluster(ctx context.Context) (ClusterSurvey, error) {
 	return result, nil
 }
 
-func (h *Host) findPlacement(records []*catalog.GroupRecord) *PlacementStatus {
+func (h *Host) findPlacement(records []*catalogstate.GroupRecord) *PlacementStatus {
 	if h.GetCatalogStatus().Err != nil {
 		return nil
 	}
-	var hosts []catalog.HostRecord
+	var hosts []catalogstate.HostRecord
 	h.agent.Use(func(agent *catalog.Agent) { hosts = agent.Describe().Hosts })
-	return new(describePlacement(catalog.BuildView(hosts, records), records))
+	return new(describePlacement(catalogstate.BuildView(hosts, records), records))
 }
 
 // surveyRun is the state of one SurveyCluster call. Its queries set only Reachable and Report, each of its own hosts.

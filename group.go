@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/apply"
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -73,7 +73,7 @@ func newGroup(h *Host, config *GroupConfig) *Group {
 	return g
 }
 
-func (h *Host) newCatalogReplica(state *catalog.State) *host.Replica {
+func (h *Host) newCatalogReplica(state *catalogstate.State) *host.Replica {
 	g := &Group{groupState: &groupState{host: h}}
 	g.createReplica(&host.ReplicaConfig{
 		ID: wire.CatalogGroup, StateMachine: state, Extensions: apply.Extensions{Hasher: state},

@@ -3,12 +3,12 @@ package termraft
 import (
 	"context"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 )
 
 // callAgent runs the call that begin starts, until it ends, ctx is done or the host closes.
-func (h *Host) callAgent(ctx context.Context, begin host.AgentCall) ([]*catalog.GroupRecord, error) {
+func (h *Host) callAgent(ctx context.Context, begin host.AgentCall) ([]*catalogstate.GroupRecord, error) {
 	return h.core.CallAgent(ctx, begin)
 }
 

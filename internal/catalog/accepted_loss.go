@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,7 +20,7 @@ type acceptedLoss struct {
 func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
 	content, err := decodeRegistry(state)
 	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
-	state.Registry = encodeJSON(&content)
+	state.Registry = catalogstate.EncodeJSON(&content)
 	return err
 }
 
@@ -40,7 +41,7 @@ func (l *acceptedLoss) excludesGroup(id wire.GroupID) bool {
 // narrowAcceptedLoss excludes the group of r once it is known not to be lost, since nobody has accepted a later loss.
 func (a *Agent) narrowAcceptedLoss(r *replica) {
 	loss := a.stored.AcceptedLoss
-	isDestroyed := r.record != nil && r.record.State == GroupDestroyed
+	isDestroyed := r.record != nil && r.record.State == catalogstate.GroupDestroyed
 	if loss == nil || r.summary.Latest == nil && !r.summary.HasFoundGroup && !isDestroyed {
 		return
 	}
@@ -66,9 +67,9 @@ func (a *Agent) expireAcceptedLoss() {
 }
 
 // recreateIfAccepted creates a lost group again, if the operator has accepted its loss.
-func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
+func (a *Agent) recreateIfAccepted(r *replica, record *catalogstate.GroupRecord) {
 	voters := r.summary.Group.InitialVoters
-	isLost := r.summary.IsLost && record.State == GroupCreated
+	isLost := r.summary.IsLost && record.State == catalogstate.GroupCreated
 	if isLost && r.recreation == nil && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
 		create := a.buildCreateAction(record, voters, record.VoterCount)
 		create.RequestID = a.getRecreationID()
@@ -77,10 +78,10 @@ func (a *Agent) recreateIfAccepted(r *replica, record *GroupRecord) {
 }
 
 // startRecreation begins a call that submits create once no host has a log of the group, which may have moved.
-func (a *Agent) startRecreation(r *replica, create *action) *Call {
-	former := r.record.beginGeneration(GroupDestroyed)
+func (a *Agent) startRecreation(r *replica, create *catalogstate.Action) *Call {
+	former := r.record.BeginGeneration(catalogstate.GroupDestroyed)
 	former.DestroyedLineages = []uint64{r.record.Lineage}
-	return a.startCall(&Call{formerGroup: &formerGroupCheck{isUnattended: true}, handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{formerGroup: &formerGroupCheck{isUnattended: true}, handleAnswer: func(call *Call, _ *catalogstate.Answer) {
 		previous := getErrorText(call.Err)
 		if call.action != nil {
 			call.finish(nil)

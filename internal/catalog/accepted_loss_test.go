@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,7 +18,7 @@ func TestAcceptedLossOutlastsARestartButCoversNoLaterLoss(t *testing.T) {
 		"this host had data": {loop.ReplicaSummary{ID: testGroupID, Latest: &wire.Membership{Lineage: 5}}, false},
 	} {
 		f, state := newFillFixture(t, 1), &wire.HostState{Incarnation: wire.InheritedIncarnation}
-		f.applyCommand(&command{Reports: []report{{Group: testGroupID, Members: Members{Lineage: 5, Index: 1}}}})
+		f.applyCommand(&catalogstate.Command{Reports: []catalogstate.Report{{Group: testGroupID, Members: catalogstate.Members{Lineage: 5, Index: 1}}}})
 		if err := AcceptLoss(state, nil); err != nil {
 			t.Fatal(err)
 		}
@@ -26,13 +27,13 @@ func TestAcceptedLossOutlastsARestartButCoversNoLaterLoss(t *testing.T) {
 		f.agents[1].observeReplica(&loop.ReplicaSummary{ID: testGroupID + 1}) // keeps the acceptance stored
 		f.finishExchanges()
 
-		state.Registry = encodeJSON(f.agents[1].stored)
+		state.Registry = catalogstate.EncodeJSON(f.agents[1].stored)
 		f.startAgent(t, 1, state)
 		lost := newEmptySummary(1)
 		lost.IsLost = true
 		f.agents[1].observeReplica(lost)
 		f.finishExchanges()
-		if actual := f.state.getGroup(testGroupID).Generation > 0; actual != test.isRecreated {
+		if actual := f.state.ReadGroup(testGroupID).Generation > 0; actual != test.isRecreated {
 			t.Errorf("%s: isRecreated is %t, expected %t", name, actual, test.isRecreated)
 		}
 		f.agents[1].observeReplica(&loop.ReplicaSummary{ID: testGroupID, Latest: &wire.Membership{Lineage: 7}})

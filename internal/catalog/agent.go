@@ -1,3 +1,9 @@
+// Package catalog records which hosts and groups a cluster has, so that no group is created twice.
+//
+// The catalog is an internal group, whose state machine is in package catalogstate. Agent is every host's client of it, and its
+// server on the hosts that hold a replica. Registry is what a host stores about its cluster. The package has no goroutine, clock
+// or I/O, so the simulator runs the production code. Nothing here is on the path of a proposal, a read, an election, a
+// membership change or a restart. See journal/catalog.md.
 package catalog
 
 import (
@@ -5,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -19,7 +26,7 @@ type Environment interface {
 	// Submit sets the start time of call, and passes it to the loop without admission.
 	Submit(group *task.Group, call *request.Request)
 	// StartCatalog starts this host's replica of the catalog.
-	StartCatalog(state *State) *task.Group
+	StartCatalog(state *catalogstate.State) *task.Group
 	// RequestStart asks the program to start a group of which this host is a member.
 	RequestStart(id wire.GroupID)
 	// Redial says that host has a new address, and Disconnect that its connections need a new handshake.
@@ -35,7 +42,7 @@ type Environment interface {
 
 // Config configures an Agent.
 type Config struct {
-	Settings        HostSettings
+	Settings        catalogstate.HostSettings
 	ElectionTimeout time.Duration
 	DeadHostTimeout time.Duration
 	// Fanout is that of the tree of hosts. Zero stands for DefaultFanout.
@@ -100,7 +107,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		stored: &config.Registry.content, now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
 		poller: newPoller(), restoreComparison: newRestoreComparison(config.Registry.content.RestoredGroups),
-		client: client{hosts: map[wire.HostID]HostRecord{}}, availabilityObservations: map[wire.HostID]availabilityObservation{},
+		client: client{hosts: map[wire.HostID]catalogstate.HostRecord{}}, availabilityObservations: map[wire.HostID]availabilityObservation{},
 	}
 	for _, peer := range stored.Peers {
 		if peer.Watermark.IsRevocation() {
@@ -108,7 +115,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 		}
 	}
 	if recovery := a.stored.Recovery; recovery != nil {
-		a.revokedHosts = sortHosts(append(a.revokedHosts, recovery.LostHosts...))
+		a.revokedHosts = catalogstate.SortHosts(append(a.revokedHosts, recovery.LostHosts...))
 	}
 	a.isDeclaredLost, a.isDecommissioned = a.stored.IsDeclaredLost, a.stored.IsDecommissioned
 	a.publishExclusion() // before the program can start a group
@@ -221,14 +228,14 @@ func (a *Agent) observeHost(host loop.HostSummary) {
 		a.abandonExchange()
 		a.surveys.discovery = survey{}
 		if host.Incarnation != wire.InheritedIncarnation {
-			a.learnCatalog(&Members{Lineage: host.Incarnation})
+			a.learnCatalog(&catalogstate.Members{Lineage: host.Incarnation})
 		}
 		a.shareIncarnation()
 	}
 }
 
 // learnCatalog binds the host to the catalog with members, unless it knows a later catalog or membership.
-func (a *Agent) learnCatalog(members *Members) {
+func (a *Agent) learnCatalog(members *catalogstate.Members) {
 	known := &a.stored.Catalog
 	isNewLineage := members.Lineage > known.Lineage
 	isFirst := len(known.Voters) == 0 && len(members.Voters) > 0
@@ -238,7 +245,7 @@ func (a *Agent) learnCatalog(members *Members) {
 	}
 	a.rememberHosts(members.ListHosts())
 	if isNewLineage && a.server.state != nil {
-		a.rememberHosts(a.server.state.listHosts())
+		a.rememberHosts(a.server.state.ListHosts())
 	}
 	revision := a.registry.update(func(content *registryContent) {
 		content.Catalog = *members

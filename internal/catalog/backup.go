@@ -4,13 +4,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // ListGroups begins a call that returns every group record, once the catalog has heard of every group.
 func (a *Agent) ListGroups() *Call {
-	return a.startCall(&Call{query: query{AllGroups: true}, handleAnswer: func(call *Call, received *answer) {
+	return a.startCall(&Call{query: catalogstate.Query{AllGroups: true}, handleAnswer: func(call *Call, received *catalogstate.Answer) {
 		call.Groups, call.HasUnlistedGroups = received.Groups, received.HasUnlistedGroups || a.isCatalogReplaced()
 		if call.Err = a.describeFill(); call.Err == nil && a.isCatalogComplete() {
 			call.finish(nil)
@@ -21,10 +22,10 @@ func (a *Agent) ListGroups() *Call {
 }
 
 // CollectUsedIDs returns the ids of records that a group has or once had.
-func CollectUsedIDs(records []*GroupRecord) map[wire.GroupID]bool {
+func CollectUsedIDs(records []*catalogstate.GroupRecord) map[wire.GroupID]bool {
 	ids := map[wire.GroupID]bool{}
 	for _, record := range records {
-		if !record.isUnused() {
+		if !record.IsUnused() {
 			ids[record.ID] = true
 		}
 	}
@@ -33,21 +34,19 @@ func CollectUsedIDs(records []*GroupRecord) map[wire.GroupID]bool {
 
 // ReadGroupRecord begins a call that returns the record of id, in any state.
 func (a *Agent) ReadGroupRecord(id wire.GroupID) *Call {
-	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
-		call.Groups = []*GroupRecord{record}
+	return a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
+		call.Groups = []*catalogstate.GroupRecord{record}
 		call.finish(nil)
 	})
 }
 
 // FindLocalRecord returns a record of group id with lineage that this host has received or stores, or nil.
-func (a *Agent) FindLocalRecord(id wire.GroupID, lineage uint64) *GroupRecord {
+func (a *Agent) FindLocalRecord(id wire.GroupID, lineage uint64) *catalogstate.GroupRecord {
 	if r := a.replicas.byID[id]; r != nil && r.record != nil && r.record.Lineage == lineage {
 		return r.record
 	}
 	if _, state := a.findCatalogCopy(); state != nil {
-		state.mutex.Lock()
-		defer state.mutex.Unlock()
-		if record := state.getGroup(id); record.Lineage == lineage {
+		if record := state.ReadGroup(id); record.Lineage == lineage {
 			return &record
 		}
 	}
@@ -56,11 +55,11 @@ func (a *Agent) FindLocalRecord(id wire.GroupID, lineage uint64) *GroupRecord {
 
 // ListForgottenGroups returns those of records, a result of ListGroups, that describe no existing group, although this
 // host stores a member's log with their id which they do not show as destroyed.
-func (a *Agent) ListForgottenGroups(records []*GroupRecord) (forgotten []*GroupRecord) {
+func (a *Agent) ListForgottenGroups(records []*catalogstate.GroupRecord) (forgotten []*catalogstate.GroupRecord) {
 	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {
-		latest, record := a.replicas.byID[id].summary.Latest, findGroup(records, id)
-		if record != nil && record.State != GroupCreated && latest != nil && latest.HasHost(a.self) &&
-			!record.isOriginDestroyed(latest.Lineage) {
+		latest, record := a.replicas.byID[id].summary.Latest, catalogstate.FindGroup(records, id)
+		if record != nil && record.State != catalogstate.GroupCreated && latest != nil && latest.HasHost(a.self) &&
+			!record.IsOriginDestroyed(latest.Lineage) {
 			forgotten = append(forgotten, record)
 		}
 	}
@@ -70,20 +69,20 @@ func (a *Agent) ListForgottenGroups(records []*GroupRecord) (forgotten []*GroupR
 // EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an
 // initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
 func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omissions storage.Omissions) []byte {
-	content := registryContent{MinProtocolVersion: currentRules, RestoredVoterCounts: map[wire.GroupID]int{}}
+	content := registryContent{MinProtocolVersion: catalogstate.CurrentRules, RestoredVoterCounts: map[wire.GroupID]int{}}
 	for i := range groups {
 		group := &groups[i]
-		members := describeMembership(group.Snapshot.Membership, false)
+		members := catalogstate.DescribeMembership(group.Snapshot.Membership, false)
 		members.Term = 0 // so that it never supersedes the report of a replica, whose host may have had another backup
-		content.RestoredGroups = append(content.RestoredGroups, report{
+		content.RestoredGroups = append(content.RestoredGroups, catalogstate.Report{
 			Group: group.ID, Members: members, VoterCount: group.VoterCount, LeaderZones: group.LeaderZones,
 		})
-		if group.VoterCount > 0 && members.hasHost(host) {
+		if group.VoterCount > 0 && members.HasHost(host) {
 			content.RestoredVoterCounts[group.ID] = group.VoterCount
 		}
 	}
 	content.storeOmissions(omissions)
-	return encodeJSON(&content)
+	return catalogstate.EncodeJSON(&content)
 }
 
 // getRestoredVoterCount returns the voter count that the report of a restored group carries, or zero.
@@ -96,18 +95,8 @@ func (a *Agent) getRestoredVoterCount(id wire.GroupID) int {
 // forgetRestoredVoterCount follows the answer to this host's report of r, so that a later catalog does not undo an
 // operator's change.
 func (a *Agent) forgetRestoredVoterCount(r *replica) {
-	isObsolete := r.record.State != GroupPending && r.reported != nil || r.record.Generation > 0
+	isObsolete := r.record.State != catalogstate.GroupPending && r.reported != nil || r.record.Generation > 0
 	if isObsolete && a.getRestoredVoterCount(r.id) > 0 {
 		a.registry.update(func(content *registryContent) { delete(content.RestoredVoterCounts, r.id) })
-	}
-}
-
-// adoptRestoredVoterCount completes a record whose first report came from a voter that was started empty, and so does
-// not know the placement. It leaves a placement that an operator has set since.
-func (s *State) adoptRestoredVoterCount(record *GroupRecord, reported *report) {
-	isUnplaced := record.VoterCount == 0 && record.PlacementVersion == 0 && record.Generation == 0
-	if reported.VoterCount > 0 && isUnplaced && record.Lineage == reported.Lineage {
-		record.VoterCount = reported.VoterCount
-		s.putGroup(*record)
 	}
 }

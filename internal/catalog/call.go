@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 )
 
 // Call is an operation of an Agent. The agent owns its fields until Done is closed.
@@ -14,16 +16,16 @@ type Call struct {
 	// Err is the result. Until then it says what the call is waiting for, or is nil.
 	Err error
 	// Groups holds the records that the operation returns.
-	Groups []*GroupRecord
+	Groups []*catalogstate.GroupRecord
 	// HasUnlistedGroups says that the result of ListGroups may lack ids that were once used.
 	HasUnlistedGroups bool
 
 	// advance, if set, runs in every step. Otherwise the call takes part in exchanges, with query and action, and
 	// handleAnswer gets each answer.
 	advance      func(*Call)
-	handleAnswer func(*Call, *answer)
-	query        query
-	action       *action
+	handleAnswer func(*Call, *catalogstate.Answer)
+	query        catalogstate.Query
+	action       *catalogstate.Action
 	nextAt       time.Duration // of the call's next exchange
 	isDone       bool
 	// isRoutine says that every host may make the call at the same time.

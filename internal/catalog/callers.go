@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -45,7 +46,7 @@ type inboundRequest struct {
 // servedRequest waits for the commit of a request's command, or for a read barrier.
 type servedRequest struct {
 	call  request.Request
-	state *State
+	state *catalogstate.State
 	// sinceVersion is the version of state when the request arrived.
 	sinceVersion uint64
 	environment  Environment
@@ -111,17 +112,17 @@ func (a *Agent) startRequest(c *caller, received forwardedRequest) *inboundReque
 	isExcluded := r.Host != c.host && a.registry.checkAdmission(r.Host, &handshakeInfo{
 		IsNew: r.Request.IsNew, JoinedAt: r.Request.JoinedAt,
 	}) != nil
-	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.isEmpty() {
+	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.IsEmpty() {
 		r.response = &exchangeResponse{ID: r.Request.ID, IsRefused: true}
 		return r
 	}
-	stamp, version := s.state.getProgress()
+	stamp, version := s.state.GetProgress()
 	r.served = &servedRequest{state: s.state, sinceVersion: version, environment: a.environment}
 	r.served.call.Kind = request.KindRead
 	command := r.Request.Command
-	command.Reports = s.state.filterNewReports(command.Reports)
+	command.Reports = s.state.FilterNewReports(command.Reports)
 	// The first command of a lineage starts its fill, so nothing is answered before one has committed.
-	if !command.isEmpty() || stamp.Lineage != known.Lineage {
+	if !command.IsEmpty() || stamp.Lineage != known.Lineage {
 		a.prepareProposal(&r.served.call, command)
 	}
 	r.served.call.SetListener(r.served)
@@ -215,13 +216,13 @@ func (a *Agent) answerCallers() {
 func (a *Agent) answerRequest(r *inboundRequest) []wire.HostID {
 	r.failRequest()
 	state := r.served.state
-	stamp, _ := state.getProgress()
+	stamp, _ := state.GetProgress()
 	if r.served.call.GetResult().Err != nil || stamp.Lineage != a.stored.Catalog.Lineage {
 		return nil
 	}
-	r.response.Answer = state.answerQuery(r.Host, &r.Request.Query)
+	r.response.Answer = state.AnswerQuery(r.Host, &r.Request.Query)
 	r.responseLineage = stamp.Lineage
-	hosts := state.listHostsToNotify(&r.Request.Command, r.served.sinceVersion)
+	hosts := state.ListHostsToNotify(&r.Request.Command, r.served.sinceVersion)
 	return slices.DeleteFunc(hosts, func(host wire.HostID) bool { return host == r.Host })
 }
 

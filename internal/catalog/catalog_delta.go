@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,11 +14,11 @@ import (
 
 // catalogDelta holds the changes that concern all hosts, from the epoch Since to Epoch.
 type catalogDelta struct {
-	Since              uint64       `json:"since"`
-	Epoch              uint64       `json:"epoch"` // zero if the peer cannot tell
-	MinProtocolVersion uint64       `json:"min_protocol,omitempty"`
-	KnownHosts         hostSet      `json:"known_hosts,omitempty"`
-	Hosts              []HostRecord `json:"hosts,omitempty"`
+	Since              uint64                    `json:"since"`
+	Epoch              uint64                    `json:"epoch"` // zero if the peer cannot tell
+	MinProtocolVersion uint64                    `json:"min_protocol,omitempty"`
+	KnownHosts         catalogstate.HostSet      `json:"known_hosts,omitempty"`
+	Hosts              []catalogstate.HostRecord `json:"hosts,omitempty"`
 	// DestroyedGroups holds the version of each record that names a destroyed lineage.
 	DestroyedGroups map[wire.GroupID]uint64 `json:"destroyed,omitempty"`
 	// HasNewLeaderZones says that the LeaderPreference of some group has changed.
@@ -37,7 +38,7 @@ func (l *catalogDeltaLog) addDestroyedGroup(id wire.GroupID, version uint64) {
 }
 
 // logCatalogDelta keeps the part of an answer that other hosts may ask for.
-func (a *Agent) logCatalogDelta(q *query, received *answer) {
+func (a *Agent) logCatalogDelta(q *catalogstate.Query, received *catalogstate.Answer) {
 	log := &a.client.catalogDeltaLog
 	if q.Since == 0 {
 		*log = catalogDeltaLog{since: q.HostsSince, destroyedGroups: map[wire.GroupID]uint64{}}
@@ -85,7 +86,7 @@ func (a *Agent) buildCatalogDelta(since uint64) *catalogDelta {
 			n.Hosts = append(n.Hosts, record)
 		}
 	}
-	slices.SortFunc(n.Hosts, func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
+	slices.SortFunc(n.Hosts, func(x, y catalogstate.HostRecord) int { return cmp.Compare(x.ID, y.ID) })
 	return n
 }
 
@@ -95,7 +96,7 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 	if n.Epoch != 0 && n.Epoch <= a.stored.Epoch {
 		return
 	}
-	concernsHost := n.HasNewLeaderZones || slices.ContainsFunc(n.Hosts, func(record HostRecord) bool { return record.ID == a.self })
+	concernsHost := n.HasNewLeaderZones || slices.ContainsFunc(n.Hosts, func(record catalogstate.HostRecord) bool { return record.ID == a.self })
 	for id := range n.DestroyedGroups {
 		concernsHost = concernsHost || a.replicas.byID[id] != nil
 	}
@@ -122,11 +123,11 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 
 // resolveNewContacts remembers hosts, and fetches the records of the new ones among this host's contacts, so that each
 // address is stored on several hosts. The id of a member of the catalog is known before it has a record.
-func (a *Agent) resolveNewContacts(hosts hostSet) {
+func (a *Agent) resolveNewContacts(hosts catalogstate.HostSet) {
 	previous, peers := a.stored.KnownHosts, a.registry.getPeers()
 	a.rememberHostSet(hosts)
-	contacts := selectContacts(a.stored.KnownHosts.listHosts(), a.self)
+	contacts := catalogstate.SelectContacts(a.stored.KnownHosts.ListHosts(), a.self)
 	a.resolveHosts(slices.DeleteFunc(contacts, func(host wire.HostID) bool {
-		return peers[host].State != "" || previous.hasHost(host) && !a.stored.Catalog.hasHost(host)
+		return peers[host].State != "" || previous.HasHost(host) && !a.stored.Catalog.HasHost(host)
 	}))
 }

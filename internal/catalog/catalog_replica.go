@@ -3,13 +3,14 @@ package catalog
 import (
 	"cmp"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func (a *Agent) startCatalogReplica() {
 	if s := &a.server; s.group == nil {
-		s.state = newState(a.environment.Wake)
+		s.state = catalogstate.NewState(a.environment.Wake)
 		s.group = a.environment.StartCatalog(s.state)
 	}
 }
@@ -26,7 +27,7 @@ func (a *Agent) maintainCatalogReplica() {
 	// A crash can lose the first entry of a founded catalog, so no host is bound to it before that has committed.
 	isEstablished := s.summary.Committed != nil && !a.isRebuildUnfinished() || latest.Lineage == a.stored.Catalog.Lineage
 	if s.summary.Latest != nil && a.isInitialized() && !a.isAbandonedCatalog(latest.Lineage) && isEstablished {
-		a.learnCatalog(new(describeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
+		a.learnCatalog(new(catalogstate.DescribeMembership(cmp.Or(s.summary.Committed, latest), s.summary.Committed != nil)))
 	}
 	a.reconcileCatalogReplica(loop.NoContact)
 	// A removed host may share no group with any other, so that no frame tells it of the new members.
@@ -35,7 +36,7 @@ func (a *Agent) maintainCatalogReplica() {
 		a.client.isSyncDue = true
 	}
 	if s.state != nil {
-		stamp, _ := s.state.getProgress()
+		stamp, _ := s.state.GetProgress()
 		a.client.isSyncDue = a.client.isSyncDue || stamp.Lineage == a.stored.Catalog.Lineage && stamp.Epoch > a.stored.Epoch
 	}
 }
@@ -59,8 +60,8 @@ func (a *Agent) reconcileCatalogReplica(contact loop.ContactKind) {
 }
 
 // buildCatalogRecord returns what this host knows of the catalog, as the record of a group that the cluster places.
-func (a *Agent) buildCatalogRecord() *GroupRecord {
-	record := &GroupRecord{Members: a.stored.Catalog, GroupPlacement: GroupPlacement{Departed: []wire.HostID{a.self}}}
+func (a *Agent) buildCatalogRecord() *catalogstate.GroupRecord {
+	record := &catalogstate.GroupRecord{Members: a.stored.Catalog, GroupPlacement: catalogstate.GroupPlacement{Departed: []wire.HostID{a.self}}}
 	if latest := a.server.summary.Latest; latest != nil && a.isCatalogLogObsolete(latest.Lineage) {
 		record.DestroyedLineages = []uint64{latest.Lineage}
 	}
@@ -72,11 +73,11 @@ func (a *Agent) buildCatalogRecord() *GroupRecord {
 func (a *Agent) isCatalogLogObsolete(lineage uint64) bool {
 	known := &a.stored.Catalog
 	hasFailedToCommit := lineage > known.Lineage && a.server.summary.IsLeaderOverdue && known.Index > 0 &&
-		!known.hasHost(a.self)
+		!known.HasHost(a.self)
 	return a.isAbandonedCatalog(lineage) || lineage < known.Lineage || hasFailedToCommit
 }
 
 // isAbandonedCatalog reports whether lineage is that of an initialization other than the cluster's.
 func (a *Agent) isAbandonedCatalog(lineage uint64) bool {
-	return a.isInitialized() && !needsReconstruction(lineage) && lineage != a.host.Incarnation
+	return a.isInitialized() && !catalogstate.NeedsReconstruction(lineage) && lineage != a.host.Incarnation
 }

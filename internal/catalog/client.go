@@ -1,22 +1,23 @@
 package catalog
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // exchangeRequest asks a member of the catalog to commit Command, unless that is empty, and then to answer Query.
 type exchangeRequest struct {
-	ID      uint64  `json:"id"`
-	Command command `json:"command"`
-	Query   query   `json:"query"`
+	ID      uint64               `json:"id"`
+	Command catalogstate.Command `json:"command"`
+	Query   catalogstate.Query   `json:"query"`
 	// IsNew and JoinedAt are those of the host's handshake info, which the member has not seen if the request is forwarded.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 }
 
 type exchangeResponse struct {
-	ID     uint64  `json:"id"`
-	Answer *answer `json:"answer,omitempty"` // nil if the member could not serve the request
+	ID     uint64               `json:"id"`
+	Answer *catalogstate.Answer `json:"answer,omitempty"` // nil if the member could not serve the request
 	// IsRefused says that the failure is due to the request, so that a forwarder does not repeat it.
 	IsRefused bool `json:"refused,omitempty"`
 }
@@ -54,20 +55,17 @@ type client struct {
 	// destinationCount is that of the last answer.
 	destinationCount int
 	// hosts holds the records that this run has received. During a fill, those include all awaited hosts.
-	hosts map[wire.HostID]HostRecord
+	hosts map[wire.HostID]catalogstate.HostRecord
 	// unresolvedHosts lists the hosts without an address, for the next query.
 	unresolvedHosts []wire.HostID
 	// resolvedMemberHosts lists the group peers at the last check of their addresses.
 	resolvedMemberHosts []wire.HostID
 }
 
-// maxExchangeReplicas bounds a command to about 100 KiB.
-const maxExchangeReplicas = 1024
-
 // restartClient forgets what an earlier catalog has said. revision binds the host to the new one.
 func (a *Agent) restartClient(revision uint64) {
 	a.abandonExchange()
-	a.client = client{requiredRevision: revision, hosts: map[wire.HostID]HostRecord{}}
+	a.client = client{requiredRevision: revision, hosts: map[wire.HostID]catalogstate.HostRecord{}}
 	a.callers.forwarded = nil
 	a.forgetRecords()
 }
@@ -92,14 +90,14 @@ func (a *Agent) resolveHosts(hosts []wire.HostID) {
 	if c := &a.client; len(hosts) > 0 {
 		a.scheduleStep(0)
 		c.isSyncDue = true
-		c.unresolvedHosts = sortHosts(append(c.unresolvedHosts, hosts...))
+		c.unresolvedHosts = catalogstate.SortHosts(append(c.unresolvedHosts, hosts...))
 	}
 }
 
 // buildExchange returns the exchange of everything that is due, or nil.
 func (a *Agent) buildExchange() *exchange {
 	c := &a.client
-	e := &exchange{request: exchangeRequest{Command: command{Host: a.self}, Query: query{Since: c.version}}}
+	e := &exchange{request: exchangeRequest{Command: catalogstate.Command{Host: a.self}, Query: catalogstate.Query{Since: c.version}}}
 	c.listing.expireGroups(a.now - listingTimeouts*a.config.ElectionTimeout)
 	a.addCalls(e)
 	if c.version != 0 { // the first answer says what the catalog lacks
@@ -110,7 +108,7 @@ func (a *Agent) buildExchange() *exchange {
 		restored := a.listRestoredReports()
 		e.request.Command.Reports = append(e.request.Command.Reports, restored...)
 		e.restoredReportCount = len(restored)
-		hasReportedAll := a.replicas.queue.GetLength() == 0 && len(restored) < maxExchangeReplicas
+		hasReportedAll := a.replicas.queue.GetLength() == 0 && len(restored) < catalogstate.MaxExchangeReplicas
 		if c.registeredRevision == 0 && hasReportedAll && !a.stored.IsNew {
 			e.request.Command.Registration = a.buildRegistration()
 			e.request.Command.HasUnlistedGroups = a.stored.HasUnlistedGroups
@@ -119,7 +117,7 @@ func (a *Agent) buildExchange() *exchange {
 		if a.canEnroll() && a.replicas.queue.GetLength() == 0 {
 			e.request.Command.Condition = a.buildConditionReport()
 		}
-		if !c.isSyncDue && len(e.replicas)+len(e.calls) == 0 && e.request.Command.isEmpty() {
+		if !c.isSyncDue && len(e.replicas)+len(e.calls) == 0 && e.request.Command.IsEmpty() {
 			return nil
 		}
 	}
@@ -159,7 +157,7 @@ func (a *Agent) addCalls(e *exchange) {
 }
 
 // handleAnswer ends the current exchange.
-func (a *Agent) handleAnswer(received *answer) {
+func (a *Agent) handleAnswer(received *catalogstate.Answer) {
 	c, e := &a.client, a.client.current
 	c.current = nil
 	a.logCatalogDelta(&e.request.Query, received)

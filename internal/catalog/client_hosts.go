@@ -4,33 +4,34 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // buildRegistration returns the host's registration. During a fill it names every host that may store a group: those
 // of the address book, of the stored memberships, and of the earlier catalogs.
-func (a *Agent) buildRegistration() *registration {
-	r := &registration{HostSettings: a.config.Settings, JoinedAt: a.stored.JoinedAt, Version: a.client.version}
+func (a *Agent) buildRegistration() *catalogstate.Registration {
+	r := &catalogstate.Registration{HostSettings: a.config.Settings, JoinedAt: a.stored.JoinedAt, Version: a.client.version}
 	if !a.client.isCollectingHostReports {
 		return r
 	}
 	peers, hosts := a.registry.getPeers(), a.listKnownHosts()
-	for _, host := range a.stored.KnownHosts.listHosts() {
+	for _, host := range a.stored.KnownHosts.ListHosts() {
 		if host != a.self {
 			hosts = append(hosts, host)
 		}
 	}
-	for _, host := range sortHosts(append(hosts, a.revokedHosts...)) {
-		named := HostRecord{ID: host, State: HostAwaited, Exclusion: peers[host].Exclusion}
+	for _, host := range catalogstate.SortHosts(append(hosts, a.revokedHosts...)) {
+		named := catalogstate.HostRecord{ID: host, State: catalogstate.HostAwaited, Exclusion: peers[host].Exclusion}
 		named.Address = a.registry.getSharedAddress(host)
 		// A host that an earlier catalog listed as lost may have rejoined since, so it is awaited.
 		if slices.Contains(a.revokedHosts, host) && !a.stored.Recovery.isRefusedFor(host) {
-			named.State = HostLost
+			named.State = catalogstate.HostLost
 		}
 		// Otherwise every host would write every other one to the catalog's log.
 		known, isKnown := a.client.hosts[host]
 		isRedundant := isKnown && (known.Address != "" || named.Address == "") &&
-			named.State == HostAwaited && named.Exclusion == known.Exclusion
+			named.State == catalogstate.HostAwaited && named.Exclusion == known.Exclusion
 		if !isRedundant {
 			r.Named = append(r.Named, named)
 		}
@@ -39,16 +40,16 @@ func (a *Agent) buildRegistration() *registration {
 }
 
 // rememberHosts makes buildRegistration name hosts from now on.
-func (a *Agent) rememberHosts(hosts []wire.HostID) { a.rememberHostSet(newHostSet(hosts)) }
+func (a *Agent) rememberHosts(hosts []wire.HostID) { a.rememberHostSet(catalogstate.NewHostSet(hosts)) }
 
-func (a *Agent) rememberHostSet(hosts hostSet) {
-	if merged := mergeRanges(a.stored.KnownHosts, hosts); !slices.Equal(merged, a.stored.KnownHosts) {
+func (a *Agent) rememberHostSet(hosts catalogstate.HostSet) {
+	if merged := catalogstate.MergeRanges(a.stored.KnownHosts, hosts); !slices.Equal(merged, a.stored.KnownHosts) {
 		a.registry.update(func(content *registryContent) { content.KnownHosts = merged })
 	}
 }
 
 // storeHosts keeps the host-level part of an answer.
-func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
+func (a *Agent) storeHosts(received *catalogstate.Answer, hasRegistered bool) {
 	c := &a.client
 	a.rememberHostSet(received.KnownHosts)
 	for _, record := range received.Hosts {
@@ -57,14 +58,14 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	}
 	own := c.hosts[a.self]
 	isOwnDirectory := !a.stored.IsNew && own.JoinedAt == a.stored.JoinedAt
-	if own.State == HostAwaited || own.State == HostActive && !isOwnDirectory {
+	if own.State == catalogstate.HostAwaited || own.State == catalogstate.HostActive && !isOwnDirectory {
 		c.registeredRevision = 0
 	}
 	// A registration also tells the catalog of a finalization that only this directory has.
-	isCurrent := own.isEqualTo(&a.config.Settings) && received.MinProtocolVersion >= a.getVersioning().FinalizedVersion
+	isCurrent := own.IsEqualTo(&a.config.Settings) && received.MinProtocolVersion >= a.getVersioning().FinalizedVersion
 	// The catalog ignores a registration from before its last round, so only the record proves success.
 	isRegistered := own.IsDecommissioned ||
-		own.State == HostActive && isOwnDirectory && (hasRegistered || isCurrent)
+		own.State == catalogstate.HostActive && isOwnDirectory && (hasRegistered || isCurrent)
 	isNewlyRegistered := isRegistered && c.registeredRevision == 0
 	isJoining := a.stored.IsNew && a.mayJoinCatalog()
 	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered {
@@ -87,8 +88,8 @@ func (a *Agent) storeHosts(received *answer, hasRegistered bool) {
 	}
 }
 
-func (a *Agent) storePeer(record *HostRecord) {
-	if record.State == HostActive {
+func (a *Agent) storePeer(record *catalogstate.HostRecord) {
+	if record.State == catalogstate.HostActive {
 		a.revokedHosts = slices.DeleteFunc(a.revokedHosts, func(host wire.HostID) bool { return host == record.ID })
 	}
 	var hasNewAddress, hasNewExclusion bool
@@ -99,7 +100,7 @@ func (a *Agent) storePeer(record *HostRecord) {
 		}
 		// A catalog that is being filled may not have been told of an exclusion yet.
 		previous := peer.Exclusion
-		peer.merge(record.Exclusion)
+		peer.Merge(record.Exclusion)
 		hasNewExclusion = peer.Exclusion != previous
 		peer.State = record.State
 	})
@@ -126,7 +127,7 @@ func (a *Agent) describeFill() error {
 	}
 	return fmt.Errorf("no group is created until hosts %v have told the new catalog which groups they store; "+
 		"check that they run with their earlier data directories and are reachable, or declare them lost",
-		listAwaitedHosts(a.client.hosts))
+		catalogstate.ListAwaitedHosts(a.client.hosts))
 }
 
 // resolveMemberAddresses fetches the addresses of new group peers. Otherwise a follower would first miss one during an

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -21,12 +22,6 @@ const (
 	// no later write on an idle host.
 	unwatchedRunCount = 2
 )
-
-// conditionReport is a host's condition, as of the catalog's version Since.
-type conditionReport struct {
-	Condition *placement.Condition `json:"condition"`
-	Since     uint64               `json:"since"`
-}
 
 // unstableRuns counts a host's runs since the last one that was found stable, including the present one.
 type unstableRuns struct {
@@ -106,7 +101,7 @@ func (a *Agent) countUnstableRuns() (isCrashing bool) {
 }
 
 // buildConditionReport returns nil unless the catalog's record of the condition is outdated.
-func (a *Agent) buildConditionReport() *conditionReport {
+func (a *Agent) buildConditionReport() *catalogstate.ConditionReport {
 	c, own := &a.condition, a.client.hosts[a.self]
 	if c.current == nil || own.IsDecommissioned {
 		return nil
@@ -116,7 +111,7 @@ func (a *Agent) buildConditionReport() *conditionReport {
 		return nil
 	}
 	c.nextReportAt = a.now + conditionIntervalTimeouts*a.config.ElectionTimeout
-	return &conditionReport{Condition: c.current, Since: a.client.version}
+	return &catalogstate.ConditionReport{Condition: c.current, Since: a.client.version}
 }
 
 // hasStartedGroups reports whether the program has probably started all the groups that it starts by itself. It does

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,7 +16,7 @@ func TestContactForADestroyedGroupRefreshesItsRecordOnceInEachElectionTimeout(t 
 		a.config.ElectionTimeout = time.Second
 		a.replicas.byID = map[wire.GroupID]*replica{}
 		r := a.ensureReplica(1)
-		r.record = &GroupRecord{ID: 1, State: GroupDestroyed}
+		r.record = &catalogstate.GroupRecord{ID: 1, State: catalogstate.GroupDestroyed}
 		for _, isQueryExpected := range []bool{true, false, true} {
 			a.now += a.config.ElectionTimeout / 2
 			a.handleContactedGroup(loop.Contact{Group: 1, Kind: kind})

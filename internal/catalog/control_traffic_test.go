@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -35,24 +36,24 @@ func (e *recordingEnvironment) PostEvent(event loop.Event) {
 // trafficFixture is the state of a new catalog with 300 hosts, whose member is host 1.
 type trafficFixture struct {
 	t     *testing.T
-	state *State
+	state *catalogstate.State
 	peers map[wire.HostID]string
 }
 
 const trafficLineage = 7
 
 func newTrafficFixture(t *testing.T) *trafficFixture {
-	f := &trafficFixture{t: t, state: newState(func() {}), peers: map[wire.HostID]string{}}
+	f := &trafficFixture{t: t, state: catalogstate.NewState(func() {}), peers: map[wire.HostID]string{}}
 	for host := wire.HostID(1); host <= 300; host++ {
 		f.peers[host] = "unused"
-		f.applyCommand(command{Host: host, Registration: &registration{}})
+		f.applyCommand(catalogstate.Command{Host: host, Registration: &catalogstate.Registration{}})
 	}
 	return f
 }
 
-func (f *trafficFixture) applyCommand(c command) {
-	c.CatalogLineage, c.Rules = trafficLineage, currentRules
-	f.state.Apply(wire.Position{}, encodeJSON(&c))
+func (f *trafficFixture) applyCommand(c catalogstate.Command) {
+	c.CatalogLineage, c.Rules = trafficLineage, catalogstate.CurrentRules
+	f.state.Apply(wire.Position{}, catalogstate.EncodeJSON(&c))
 }
 
 // startAgent returns the agent of host, which is registered and has nothing to ask.
@@ -67,7 +68,7 @@ func (f *trafficFixture) startAgent(host wire.HostID) (*Agent, *recordingEnviron
 		ElectionTimeout: time.Second, DeadHostTimeout: time.Minute, Random: rand.New(rand.NewPCG(1, uint64(host))),
 		Registry: registry, Environment: e,
 	}, stored, time.Hour)
-	a.learnCatalog(&Members{Lineage: trafficLineage, Voters: []wire.HostID{1}})
+	a.learnCatalog(&catalogstate.Members{Lineage: trafficLineage, Voters: []wire.HostID{1}})
 	a.host.DurableRevision = 1 << 30
 	f.synchronize(a)
 	return a, e
@@ -76,11 +77,11 @@ func (f *trafficFixture) startAgent(host wire.HostID) (*Agent, *recordingEnviron
 func (f *trafficFixture) synchronize(a *Agent) {
 	a.client.isSyncDue = true
 	a.client.current = a.buildExchange()
-	a.handleAnswer(f.state.answerQuery(a.self, &a.client.current.request.Query))
+	a.handleAnswer(f.state.AnswerQuery(a.self, &a.client.current.request.Query))
 }
 
 func buildRequest(id uint64, depth int) *message {
-	return &message{Catalog: Members{Lineage: trafficLineage}, Request: &exchangeRequest{ID: id}, Depth: depth}
+	return &message{Catalog: catalogstate.Members{Lineage: trafficLineage}, Request: &exchangeRequest{ID: id}, Depth: depth}
 }
 
 func TestForwarderCombinesRequestsAndHasOneAttemptAtATime(t *testing.T) {
@@ -94,7 +95,7 @@ func TestForwarderCombinesRequestsAndHasOneAttemptAtATime(t *testing.T) {
 		t.Fatalf("the forwarder has sent %v, expected one message to host 1", e.messages)
 	}
 	a.handleResponses(1, &message{
-		Catalog: a.stored.Catalog, ForwardedResponses: []*exchangeResponse{{ID: 20, Answer: &answer{}}},
+		Catalog: a.stored.Catalog, ForwardedResponses: []*exchangeResponse{{ID: 20, Answer: &catalogstate.Answer{}}},
 	})
 	a.answerCallers()
 	a.advanceUplink()
@@ -182,18 +183,18 @@ func TestHostMovesUpALevelOnlyAfterItsNearestForwardersHaveStayedSilent(t *testi
 
 func TestDeltaFromAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
 	f := newTrafficFixture(t)
-	f.applyCommand(command{Reports: []report{{Group: 9, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
+	f.applyCommand(catalogstate.Command{Reports: []catalogstate.Report{{Group: 9, Members: catalogstate.Members{Lineage: 5, Index: 1, Term: 1}}}})
 	peer, _ := f.startAgent(20)
 	bystander, _ := f.startAgent(21)
 	member, _ := f.startAgent(22)
 	member.ensureReplica(9)
-	f.applyCommand(command{Host: 301, Registration: &registration{}})
-	f.applyCommand(command{Actions: []action{{Kind: actionDecommission, Host: 150}}})
-	f.applyCommand(command{Actions: []action{*f.state.decodedGroups[9].buildAction(actionDestroy)}})
+	f.applyCommand(catalogstate.Command{Host: 301, Registration: &catalogstate.Registration{}})
+	f.applyCommand(catalogstate.Command{Actions: []catalogstate.Action{{Kind: catalogstate.ActionDecommission, Host: 150}}})
+	f.applyCommand(catalogstate.Command{Actions: []catalogstate.Action{*new(f.state.ReadGroup(9)).BuildAction(catalogstate.ActionDestroy)}})
 	f.synchronize(peer)
 	bystander.storeCatalogDelta(peer.buildCatalogDelta(bystander.stored.Epoch))
 	if bystander.client.isSyncDue || bystander.stored.Epoch != f.state.Epoch ||
-		!bystander.registry.IsDecommissioned(150) || !bystander.stored.KnownHosts.hasHost(301) {
+		!bystander.registry.IsDecommissioned(150) || !bystander.stored.KnownHosts.HasHost(301) {
 		t.Errorf("the host has stored %+v, and asks the catalog: %t", bystander.stored, bystander.client.isSyncDue)
 	}
 	epoch := member.stored.Epoch
@@ -209,10 +210,10 @@ func TestDeltaFromAPeerNeedsTheCatalogOnlyIfItConcernsTheHost(t *testing.T) {
 
 func TestLeaderProbesASilentHostAgainBeforeItIsDead(t *testing.T) {
 	a, _ := newTrafficFixture(t).startAgent(1)
-	a.placementJob.records.hosts = []HostRecord{{
-		ID: 2, HostPlacement: HostPlacement{Availability: placement.Silent, AvailabilityVersion: 1},
+	a.placementJob.records.Hosts = []catalogstate.HostRecord{{
+		ID: 2, HostPlacement: catalogstate.HostPlacement{Availability: placement.Silent, AvailabilityVersion: 1},
 	}}
-	runTicks := func(count int) (actions []action) {
+	runTicks := func(count int) (actions []catalogstate.Action) {
 		for range count {
 			a.now += a.config.ElectionTimeout / 2
 			a.probeHosts()
@@ -251,9 +252,9 @@ func (*recordingEnvironment) Submit(*task.Group, *request.Request) {}
 func TestMemberRefusesForwardedRequestsOfExcludedHosts(t *testing.T) {
 	f := newTrafficFixture(t)
 	const decommissioned, lost, active = 30, 31, 32
-	f.applyCommand(command{Actions: []action{
-		{Kind: actionDecommission, Host: decommissioned},
-		{Kind: actionDeclareLost, Host: lost, Generation: f.state.Hosts[lost].Version},
+	f.applyCommand(catalogstate.Command{Actions: []catalogstate.Action{
+		{Kind: catalogstate.ActionDecommission, Host: decommissioned},
+		{Kind: catalogstate.ActionDeclareLost, Host: lost, Generation: f.state.Hosts[lost].Version},
 	}})
 	a, _ := f.startAgent(1)
 	a.server = server{group: task.NewGroup(wire.CatalogGroup, nil), state: f.state}
@@ -286,23 +287,23 @@ func TestHostWithdrawsItsReportFromThePreviousServer(t *testing.T) {
 		a.poller.server = server
 		a.beginPoll(false)
 	}
-	if sent := e.messages[20]; len(sent) != 1 || len(sent[0].Presence.Silent) > 0 || !sent[0].Presence.Heard.hasHost(25) {
+	if sent := e.messages[20]; len(sent) != 1 || len(sent[0].Presence.Silent) > 0 || !sent[0].Presence.Heard.HasHost(25) {
 		t.Errorf("host 20 has received %v, expected a presence of host 25 without silent hosts", sent)
 	}
 }
 
 func TestForwardedAnswersShareTheKnownHosts(t *testing.T) {
-	known := hostSet{{1, 2}, {4, 9}}
+	known := catalogstate.HostSet{{1, 2}, {4, 9}}
 	var sent, received message
-	for id, hosts := range []hostSet{known, nil, {{1, 2}}} {
-		sent.addResponse(&exchangeResponse{ID: uint64(id), Answer: &answer{KnownHosts: hosts}}, false)
+	for id, hosts := range []catalogstate.HostSet{known, nil, {{1, 2}}} {
+		sent.addResponse(&exchangeResponse{ID: uint64(id), Answer: &catalogstate.Answer{KnownHosts: hosts}}, false)
 	}
-	data := encodeJSON(&sent)
+	data := catalogstate.EncodeJSON(&sent)
 	if err := json.Unmarshal(data, &received); err != nil || bytes.Count(data, []byte("[1,2]")) != 1 {
 		t.Fatalf("the message is %s with error %v, expected one copy of the known hosts", data, err)
 	}
 	received.restoreKnownHosts()
-	for i, expected := range []hostSet{known, nil, known} {
+	for i, expected := range []catalogstate.HostSet{known, nil, known} {
 		if actual := received.ForwardedResponses[i].Answer.KnownHosts; !slices.Equal(actual, expected) {
 			t.Errorf("answer %d has the hosts %v, expected %v", i, actual, expected)
 		}
@@ -312,25 +313,26 @@ func TestForwardedAnswersShareTheKnownHosts(t *testing.T) {
 func TestRepeatedListingFetchesOnlyTheChanges(t *testing.T) {
 	f := newTrafficFixture(t)
 	createGroup := func(id wire.GroupID) {
-		f.applyCommand(command{Actions: []action{{Kind: actionCreate, Group: id, State: GroupPending, Voters: []wire.HostID{7}}}})
+		f.applyCommand(catalogstate.Command{Actions: []catalogstate.Action{{Kind: catalogstate.ActionCreate, Group: id, State: catalogstate.GroupPending, Voters: []wire.HostID{7}}}})
 	}
 	createGroup(2)
 	a, _ := f.startAgent(20)
-	listRecords := func() (call *Call, fetched answer) {
+	listRecords := func() (call *Call, fetched catalogstate.Answer) {
 		call = a.Synchronize(true)
 		a.client.current = a.buildExchange()
-		fetched = *f.state.answerQuery(a.self, &a.client.current.request.Query)
+		fetched = *f.state.AnswerQuery(a.self, &a.client.current.request.Query)
 		a.handleAnswer(new(fetched))
 		return call, fetched
 	}
 	listRecords()
 	createGroup(1)
-	f.applyCommand(command{Actions: []action{{Kind: actionSetAvailability, Host: 200, Availability: placement.Silent}}})
+	f.applyCommand(catalogstate.Command{Actions: []catalogstate.Action{{Kind: catalogstate.ActionSetAvailability, Host: 200, Availability: placement.Silent}}})
 	call, fetched := listRecords()
 	if len(fetched.Groups) != 1 || len(fetched.Hosts) != 2 {
 		t.Errorf("the answer has %d groups and %d hosts, expected group 1 and hosts 20 and 200", len(fetched.Groups), len(fetched.Hosts))
 	}
-	hosts, groups := f.state.Hosts, []*GroupRecord{f.state.decodedGroups[1], f.state.decodedGroups[2]}
+	hosts := f.state.Hosts
+	_, groups := f.state.ReadRecords()
 	if !slices.Equal(call.Groups, groups) || !reflect.DeepEqual(a.client.hosts, hosts) {
 		t.Errorf("the host lists the groups %v and %d hosts, expected the catalog's records", call.Groups, len(a.client.hosts))
 	}

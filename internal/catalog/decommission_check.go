@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,7 +18,7 @@ type decommissionCheck struct {
 }
 
 // listEarlierLeavingHosts returns the hosts whose decommissions precede that of own. Of two that conflict, the later yields.
-func listEarlierLeavingHosts(own *HostRecord, records []HostRecord) (hosts []wire.HostID) {
+func listEarlierLeavingHosts(own *catalogstate.HostRecord, records []catalogstate.HostRecord) (hosts []wire.HostID) {
 	for i := range records {
 		other := &records[i]
 		isEarlier := cmp.Or(cmp.Compare(other.LeavingVersion, own.LeavingVersion), cmp.Compare(other.ID, own.ID)) < 0
@@ -29,15 +30,15 @@ func listEarlierLeavingHosts(own *HostRecord, records []HostRecord) (hosts []wir
 }
 
 // listGroupsOf returns those of records that need one of hosts.
-func listGroupsOf(records []*GroupRecord, hosts ...wire.HostID) []*GroupRecord {
-	return slices.DeleteFunc(slices.Clone(records), func(r *GroupRecord) bool { return !slices.ContainsFunc(hosts, r.needsHost) })
+func listGroupsOf(records []*catalogstate.GroupRecord, hosts ...wire.HostID) []*catalogstate.GroupRecord {
+	return slices.DeleteFunc(slices.Clone(records), func(r *catalogstate.GroupRecord) bool { return !slices.ContainsFunc(hosts, r.NeedsHost) })
 }
 
 // checkDecommission returns why check.host cannot leave, or nil. leaving lists that host and those that leave before it,
 // and received has their groups. isProbing says that the result may still change.
-func (a *Agent) checkDecommission(check *decommissionCheck, received *answer, leaving []wire.HostID) (isProbing bool, obstacle error) {
+func (a *Agent) checkDecommission(check *decommissionCheck, received *catalogstate.Answer, leaving []wire.HostID) (isProbing bool, obstacle error) {
 	groups := listGroupsOf(received.Groups, leaving...)
-	view := BuildView(received.Hosts, groups)
+	view := catalogstate.BuildView(received.Hosts, groups)
 	var successor wire.HostID // a host that can keep the catalog
 	for i := range view.Hosts {
 		h, record := &view.Hosts[i], &received.Hosts[i]
@@ -50,7 +51,7 @@ func (a *Agent) checkDecommission(check *decommissionCheck, received *answer, le
 			}
 		}
 		isStaying := !slices.Contains(leaving, h.ID) && (!record.IsVacated || record.IsLeaving)
-		if isStaying && record.State == HostActive && h.Availability.IsReachable() {
+		if isStaying && record.State == catalogstate.HostActive && h.Availability.IsReachable() {
 			successor = cmp.Or(successor, h.ID)
 		}
 	}
@@ -58,11 +59,11 @@ func (a *Agent) checkDecommission(check *decommissionCheck, received *answer, le
 	if obstacle == nil && successor == 0 && len(moves) == 0 && slices.Equal(a.listStayingVoters(leaving[1:]), leaving[:1]) {
 		obstacle = fmt.Errorf("host %d is the last voter of the catalog, and no running host can replace it", check.host)
 	}
-	isMonitored := slices.ContainsFunc(groups, func(r *GroupRecord) bool { return r.VoterCount > 0 })
+	isMonitored := slices.ContainsFunc(groups, func(r *catalogstate.GroupRecord) bool { return r.VoterCount > 0 })
 	if !isMonitored && !a.client.hosts[check.host].IsLeaving {
 		isProbing = a.startProbes(check, successor) || isProbing
 		for _, move := range moves {
-			isProbing = a.startProbes(check, append(slices.Clip(findGroup(groups, move.Group).Voters), move.Add)...) || isProbing
+			isProbing = a.startProbes(check, append(slices.Clip(catalogstate.FindGroup(groups, move.Group).Voters), move.Add)...) || isProbing
 		}
 	}
 	return isProbing, obstacle
@@ -88,7 +89,7 @@ func (a *Agent) startProbes(check *decommissionCheck, hosts ...wire.HostID) (has
 
 // planDecommission marks host as leaving in view, which has groups, and returns the required moves. It fails if a group
 // cannot move off host, or needs host to move off another one.
-func planDecommission(host wire.HostID, view *placement.View, groups []*GroupRecord) ([]placement.Move, error) {
+func planDecommission(host wire.HostID, view *placement.View, groups []*catalogstate.GroupRecord) ([]placement.Move, error) {
 	var blockedBefore []placement.BlockedGroup
 	if len(listGroupsOf(groups, host)) < len(groups) {
 		blockedBefore = placement.MakePlan(view).Blocked
@@ -102,7 +103,7 @@ func planDecommission(host wire.HostID, view *placement.View, groups []*GroupRec
 	for _, blocked := range plan.Blocked {
 		switch {
 		case blocked.Need != placement.ReasonDecommission:
-		case findGroup(groups, blocked.Group).needsHost(host):
+		case catalogstate.FindGroup(groups, blocked.Group).NeedsHost(host):
 			return nil, fmt.Errorf("host %d is a member of group %d, and %s", host, blocked.Group, blocked.Cause)
 		case !slices.Contains(blockedBefore, blocked):
 			return nil, fmt.Errorf("group %d needs host %d to move off another host that is being decommissioned", blocked.Group, host)

@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 )
 
 // Description is what a host knows about its cluster.
 type Description struct {
 	Incarnation uint64
-	Catalog     Members
-	Hosts       []HostRecord // ascending
+	Catalog     catalogstate.Members
+	Hosts       []catalogstate.HostRecord // ascending
 	// LocalGroups holds the memberships of the replicas on this host, in ascending order.
-	LocalGroups []*GroupRecord
+	LocalGroups []*catalogstate.GroupRecord
 }
 
 // Describe returns what the host has stored, and what the catalog has last said.
@@ -23,12 +25,12 @@ func (a *Agent) Describe() Description {
 		if record, exists := a.client.hosts[host]; exists {
 			d.Hosts = append(d.Hosts, record)
 		} else if peer := peers[host]; peer.State != "" {
-			d.Hosts = append(d.Hosts, HostRecord{ID: host, State: peer.State, HostSettings: HostSettings{Address: peer.Registered}})
+			d.Hosts = append(d.Hosts, catalogstate.HostRecord{ID: host, State: peer.State, HostSettings: catalogstate.HostSettings{Address: peer.Registered}})
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {
 		if summary := &a.replicas.byID[id].summary; summary.Latest != nil && !summary.IsRemoved {
-			d.LocalGroups = append(d.LocalGroups, &GroupRecord{ID: id, Members: describeMembership(summary.Latest, false)})
+			d.LocalGroups = append(d.LocalGroups, &catalogstate.GroupRecord{ID: id, Members: catalogstate.DescribeMembership(summary.Latest, false)})
 		}
 	}
 	return d

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,17 +15,11 @@ func (a *Agent) GetRefusal(host wire.HostID) string {
 
 // ReadLocalReplica returns the records of this host's replica of the catalog, in ascending order. They may be out of
 // date, so they are only for display.
-func (a *Agent) ReadLocalReplica() (hosts []HostRecord, groups []*GroupRecord) {
-	s := a.server.state
-	if s == nil {
+func (a *Agent) ReadLocalReplica() (hosts []catalogstate.HostRecord, groups []*catalogstate.GroupRecord) {
+	if a.server.state == nil {
 		return nil, nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, id := range s.hostIDs {
-		hosts = append(hosts, s.Hosts[id])
-	}
-	return hosts, s.listRecords()
+	return a.server.state.ReadRecords()
 }
 
 // IsDecommissioned reports whether a peer has refused this host because its id is decommissioned.

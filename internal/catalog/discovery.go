@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,10 +20,10 @@ func (a *Agent) discoverCatalog() {
 	if a.isOneOfManyCallers() { // its attempts ask the members, with backoff; an empty host needs its seed to know them
 		members, configured := a.listMembers(), a.getTree().configuredHosts
 		hosts = slices.DeleteFunc(hosts, func(host wire.HostID) bool {
-			return slices.Contains(members, host) && (a.isInitialized() || !configured.hasHost(host))
+			return slices.Contains(members, host) && (a.isInitialized() || !configured.HasHost(host))
 		})
 	}
-	if a.advanceSurvey(&a.surveys.discovery, sortHosts(hosts), surveyRequest{}) {
+	if a.advanceSurvey(&a.surveys.discovery, catalogstate.SortHosts(hosts), surveyRequest{}) {
 		a.bootstrapInheritedCatalog()
 	}
 }
@@ -34,7 +35,7 @@ func (a *Agent) findFirstParent() []wire.HostID {
 		return forwarders[:1]
 	}
 	tree := a.getTree()
-	if voter := tree.configuredHosts.getHost(int(uint64(a.self) % maxVoterCount)); voter != 0 && voter != a.self {
+	if voter := tree.configuredHosts.GetHost(int(uint64(a.self) % maxVoterCount)); voter != 0 && voter != a.self {
 		return []wire.HostID{voter}
 	}
 	return nil

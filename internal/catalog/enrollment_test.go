@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -32,7 +33,7 @@ func TestFilledCatalogBeginsAboveTheTermsOfAForgottenGroup(t *testing.T) {
 		summary.EmptyTerm = storedTerm
 		f.agents[1].observeReplica(summary)
 		f.finishExchanges()
-		if actual := f.state.getGroup(testGroupID).Term; actual != expected {
+		if actual := f.state.ReadGroup(testGroupID).Term; actual != expected {
 			t.Errorf("with stored term %d, the first term is %d, expected %d", storedTerm, actual, expected)
 		}
 	}
@@ -43,11 +44,11 @@ func TestEnrollmentEndsWithItsDirectory(t *testing.T) {
 	for range 2 {
 		f.agents[1].observeReplica(newEmptySummary(1, 2))
 		f.finishExchanges()
-		enrollments := f.state.getGroup(testGroupID).Enrollments
+		enrollments := f.state.ReadGroup(testGroupID).Enrollments
 		f.startAgent(t, 1, &wire.HostState{})
 		f.finishExchanges()
-		f.applyCommand(&command{Host: 1, Enrollments: enrollments}) // a delayed duplicate
-		if remaining := f.state.getGroup(testGroupID).Enrollments; len(enrollments) != 1 || len(remaining) != 0 {
+		f.applyCommand(&catalogstate.Command{Host: 1, Enrollments: enrollments}) // a delayed duplicate
+		if remaining := f.state.ReadGroup(testGroupID).Enrollments; len(enrollments) != 1 || len(remaining) != 0 {
 			t.Fatalf("the enrollments are %+v before the wipe and %+v after it", enrollments, remaining)
 		}
 	}

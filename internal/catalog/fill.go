@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,17 +15,17 @@ import (
 func (a *Agent) mayJoinCatalog() bool {
 	c := &a.client
 	own := c.hosts[a.self]
-	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == HostLost || own.IsDecommissioned
+	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == catalogstate.HostLost || own.IsDecommissioned
 }
 
 // listRestoredReports returns the next part of registryContent.RestoredGroups that the fill may lack.
-func (a *Agent) listRestoredReports() []report {
+func (a *Agent) listRestoredReports() []catalogstate.Report {
 	c := &a.client
 	if !c.isCollectingHostReports || c.hasRestoredGroups {
 		return nil
 	}
 	remaining := a.stored.RestoredGroups[min(c.restoredReportCount, len(a.stored.RestoredGroups)):]
-	return slices.Clone(remaining[:min(len(remaining), maxExchangeReplicas)])
+	return slices.Clone(remaining[:min(len(remaining), catalogstate.MaxExchangeReplicas)])
 }
 
 // advanceRestoredReports follows the answer to e.
@@ -53,7 +54,7 @@ func (a *Agent) learnRestoredGroups(m *message) {
 // unless s shows that no other known host has anything to report.
 func (a *Agent) checkFillOutlastsLoss(s *survey, host wire.HostID) error {
 	for id, record := range a.client.hosts {
-		if id != host && record.isIncluded() {
+		if id != host && record.IsIncluded() {
 			return nil
 		}
 	}

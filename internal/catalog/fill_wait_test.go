@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -16,12 +17,12 @@ func TestEmptyHostAsksAgainWhileItWaitsForTheFill(t *testing.T) {
 	f.runExchanges(2)
 	a.reviewReplicas()
 	f.runExchanges(2)
-	f.assertHostState(t, 2, HostAwaited)
-	f.applyCommand(&command{Actions: []action{{Kind: actionDeclareLost, Host: 2, Generation: f.state.Hosts[2].Version}}})
+	f.assertHostState(t, 2, catalogstate.HostAwaited)
+	f.applyCommand(&catalogstate.Command{Actions: []catalogstate.Action{{Kind: catalogstate.ActionDeclareLost, Host: 2, Generation: f.state.Hosts[2].Version}}})
 	a.now += time.Second
 	if a.reviewReplicas(); !a.client.isSyncDue {
 		t.Fatal("the host does not ask the catalog again")
 	}
 	f.runExchanges(2, 2)
-	f.assertHostState(t, 2, HostActive)
+	f.assertHostState(t, 2, catalogstate.HostActive)
 }

@@ -3,13 +3,14 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // isLogDeleted decides about a log with the lineage counter 1000, after the destruction of a group with its id.
 func isLogDeleted(destroyedLineage uint64) bool {
-	record := &GroupRecord{ID: 1, State: GroupDestroyed, Members: Members{Term: 1 << 50}, DestroyedLineages: []uint64{destroyedLineage}}
+	record := &catalogstate.GroupRecord{ID: 1, State: catalogstate.GroupDestroyed, Members: catalogstate.Members{Term: 1 << 50}, DestroyedLineages: []uint64{destroyedLineage}}
 	summary := &loop.ReplicaSummary{ID: 1, Latest: &wire.Membership{
 		Lineage: wire.MakeLineage(1000, 1), Position: wire.Position{Index: 1, Term: 1},
 	}}
@@ -35,8 +36,8 @@ func TestServedRecoveryOfADestroyedGroupHaltsWithoutAReport(t *testing.T) {
 	for source, isDestroyed := range map[uint64]bool{first: true, current: false} {
 		agent := newFillFixture(t, 2).agents[1]
 		r := agent.ensureReplica(testGroupID)
-		r.record = &GroupRecord{
-			Members: Members{Lineage: current, Index: 1, Term: 3, Voters: []wire.HostID{2}}, DestroyedLineages: []uint64{first, second},
+		r.record = &catalogstate.GroupRecord{
+			Members: catalogstate.Members{Lineage: current, Index: 1, Term: 3, Voters: []wire.HostID{2}}, DestroyedLineages: []uint64{first, second},
 		}
 		recovered := &wire.Membership{
 			Lineage:  wire.InheritOrigin(wire.MakeLineage(11, 1<<30), source),

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -72,7 +73,7 @@ func (a *Agent) InitCluster() *Call {
 			isSearched := coordinator == a.self || a.searchAddressBook(&search) // the coordinator searches later
 			isComplete := a.surveyContacts(&contacts) && isSearched
 			call.Err = errors.New("waiting for contact from an existing cluster")
-			status = &initStatus{Reason: status.Reason, InitializedHosts: sortHosts(append(a.listInitializedAnswers(&contacts), search.found...))}
+			status = &initStatus{Reason: status.Reason, InitializedHosts: catalogstate.SortHosts(append(a.listInitializedAnswers(&contacts), search.found...))}
 			if !isComplete && len(status.InitializedHosts) == 0 {
 				return
 			}
@@ -91,7 +92,7 @@ func (a *Agent) InitCluster() *Call {
 
 // surveyContacts asks the contacts, and the initialized hosts that have contacted this one, about their cluster.
 func (a *Agent) surveyContacts(s *survey) (isComplete bool) {
-	hosts := sortHosts(append(a.registry.ListContacts(), a.listInitializedHosts()...))
+	hosts := catalogstate.SortHosts(append(a.registry.ListContacts(), a.listInitializedHosts()...))
 	return a.advanceSurvey(s, hosts, surveyRequest{}) && a.hasWaitedForContact()
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,16 +20,16 @@ const searchTimeouts = 2
 const searchFanout = 8
 
 type searchRequest struct {
-	ID    uint64  `json:"id"`
-	Hosts hostSet `json:"hosts,omitempty"`
+	ID    uint64               `json:"id"`
+	Hosts catalogstate.HostSet `json:"hosts,omitempty"`
 }
 
 type searchAnswer struct {
 	ID         uint64 `json:"id"`
 	IsComplete bool   `json:"complete,omitempty"`
 	// Found lists initialized hosts, and Unlisted those for which the sender has no address.
-	Found    []wire.HostID `json:"found,omitempty"`
-	Unlisted hostSet       `json:"unlisted,omitempty"`
+	Found    []wire.HostID        `json:"found,omitempty"`
+	Unlisted catalogstate.HostSet `json:"unlisted,omitempty"`
 }
 
 type receivedSearch struct {
@@ -82,14 +83,14 @@ func (a *Agent) advanceSearch(s *dataSearch) (isComplete bool) {
 	for s.ranges = nil; len(pending) > 0; pending = pending[1:] {
 		r := pending[0]
 		c, rest := a.getContact(r.hosts[0]), r.hosts[1:]
-		a.advanceSurvey(&r.survey, r.hosts[:1], surveyRequest{Search: &searchRequest{ID: r.id, Hosts: newHostSet(slices.Clone(rest))}})
+		a.advanceSurvey(&r.survey, r.hosts[:1], surveyRequest{Search: &searchRequest{ID: r.id, Hosts: catalogstate.NewHostSet(slices.Clone(rest))}})
 		answer := c.searches[r.id]
 		heardAt := max(r.survey.startedAt, answer.receivedAt)
 		switch {
 		case r.survey.isAnsweredBy(c) && c.incarnation != 0:
 			s.found, rest = append(s.found, r.hosts[0]), nil
 		case answer.IsComplete:
-			s.found, rest = append(s.found, answer.Found...), answer.Unlisted.listHosts()
+			s.found, rest = append(s.found, answer.Found...), answer.Unlisted.ListHosts()
 		case c.unreachableAt < heardAt && !a.hasWaitedSince(heardAt, searchTimeouts):
 			s.ranges = append(s.ranges, r)
 			continue
@@ -99,7 +100,7 @@ func (a *Agent) advanceSearch(s *dataSearch) (isComplete bool) {
 		a.addSearchRanges(s, rest)
 		pending, s.ranges = append(pending, s.ranges[count:]...), s.ranges[:count]
 	}
-	s.found = sortHosts(s.found)
+	s.found = catalogstate.SortHosts(s.found)
 	return len(s.ranges) == 0 || len(s.found) > 0
 }
 
@@ -118,11 +119,11 @@ func (a *Agent) answerSearch(request *searchRequest) *searchAnswer {
 	if s == nil {
 		s = &dataSearch{}
 		a.surveys.delegated[request.ID] = s
-		a.addSearchRanges(s, request.Hosts.listHosts())
+		a.addSearchRanges(s, request.Hosts.ListHosts())
 	}
 	s.requestedAt = a.now
 	isComplete := a.advanceSearch(s)
-	return &searchAnswer{ID: request.ID, IsComplete: isComplete, Found: s.found, Unlisted: newHostSet(s.unlisted)}
+	return &searchAnswer{ID: request.ID, IsComplete: isComplete, Found: s.found, Unlisted: catalogstate.NewHostSet(s.unlisted)}
 }
 
 func (a *Agent) storeSearchAnswer(c *contact, answer *searchAnswer) {

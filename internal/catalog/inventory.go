@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
@@ -32,8 +33,8 @@ type inventoryAnswer struct {
 	IsEmpty   bool `json:"empty,omitempty"`
 	IsLoading bool `json:"loading,omitempty"`
 	// KnownHosts and Decommissioned extend and limit the inventory.
-	KnownHosts     hostSet `json:"known_hosts,omitempty"`
-	Decommissioned hostSet `json:"decommissioned,omitempty"`
+	KnownHosts     catalogstate.HostSet `json:"known_hosts,omitempty"`
+	Decommissioned catalogstate.HostSet `json:"decommissioned,omitempty"`
 	// Copy is the version of the host's copy of the catalog, or zero if it has no usable one.
 	Copy wire.CatalogStamp `json:"copy,omitzero"`
 	// VoterSets holds those of the catalog's latest membership, which is at Position. Replica is the id of the host's
@@ -110,16 +111,16 @@ func joinReasons(first, second error) error {
 func (a *Agent) listInventoryHosts() []wire.HostID {
 	a.rememberHosts(append(a.listKnownHosts(), a.self))
 	if a.server.state != nil {
-		a.rememberHosts(a.server.state.listHosts())
+		a.rememberHosts(a.server.state.ListHosts())
 	}
-	return slices.DeleteFunc(a.stored.KnownHosts.listHosts(), a.registry.IsDecommissioned)
+	return slices.DeleteFunc(a.stored.KnownHosts.ListHosts(), a.registry.IsDecommissioned)
 }
 
 // listKnownHosts returns the other hosts of the address book and of the stored memberships.
 func (a *Agent) listKnownHosts() []wire.HostID {
 	book := a.registry.GetAddressBook()
 	delete(book, a.self)
-	return sortHosts(slices.AppendSeq(slices.Clone(a.listMemberHosts()), maps.Keys(book)))
+	return catalogstate.SortHosts(slices.AppendSeq(slices.Clone(a.listMemberHosts()), maps.Keys(book)))
 }
 
 // answerInventory adds the answer to m. It includes the addresses of this host's contacts, through which the asker
@@ -127,7 +128,7 @@ func (a *Agent) listKnownHosts() []wire.HostID {
 func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 	answer := &inventoryAnswer{
 		IsEmpty: a.stored.IsNew, IsLoading: !a.host.IsVerified || a.isCatalogReplicaLoading(),
-		KnownHosts: newHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(a.omitGivenUpGroups(asked.Recovered)),
+		KnownHosts: catalogstate.NewHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(a.omitGivenUpGroups(asked.Recovered)),
 		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
 	var decommissioned []wire.HostID
@@ -136,7 +137,7 @@ func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 			decommissioned = append(decommissioned, host)
 		}
 	}
-	answer.Decommissioned = newHostSet(decommissioned)
+	answer.Decommissioned = catalogstate.NewHostSet(decommissioned)
 	if a.server.summary.Retention != wire.RetainUntilServed || asked.IsForRebuild {
 		answer.Copy, _ = a.findCatalogCopy()
 	}
@@ -193,7 +194,7 @@ func (a *Agent) storeInventoryAnswer(host wire.HostID, answer *surveyAnswer) {
 		return
 	}
 	a.rememberHostSet(received.KnownHosts)
-	for _, host := range received.Decommissioned.listHosts() {
+	for _, host := range received.Decommissioned.ListHosts() {
 		a.registry.updatePeer(host, func(peer *peerRecord) { peer.IsDecommissioned = true })
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 
 // ListConfiguredContacts is ListContacts for RegistryConfig.Peers alone, to which no other host can add.
 func (r *Registry) ListConfiguredContacts() []wire.HostID {
-	return selectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
+	return catalogstate.SelectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
 }
 
 // listLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned.
@@ -20,11 +21,11 @@ func (r *Registry) listLostHosts() (hosts []wire.HostID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for host, peer := range r.content.Peers {
-		if peer.State == HostLost && !peer.IsDecommissioned {
+		if peer.State == catalogstate.HostLost && !peer.IsDecommissioned {
 			hosts = append(hosts, host)
 		}
 	}
-	return sortHosts(hosts)
+	return catalogstate.SortHosts(hosts)
 }
 
 // collectJoinEvidence examines the message m of an initialized host to this empty one, before recordContact does.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -10,7 +11,7 @@ import (
 func TestAcceptedLossCreatesNothingOnceTheGroupHasReturned(t *testing.T) {
 	for name, isInFlight := range map[string]bool{"queued request": false, "request in flight": true} {
 		f, state := newFillFixture(t, 1), &wire.HostState{Incarnation: wire.InheritedIncarnation}
-		f.applyCommand(&command{Reports: []report{{Group: testGroupID, Members: Members{Lineage: 5, Index: 1}}}})
+		f.applyCommand(&catalogstate.Command{Reports: []catalogstate.Report{{Group: testGroupID, Members: catalogstate.Members{Lineage: 5, Index: 1}}}})
 		if err := AcceptLoss(state, nil); err != nil {
 			t.Fatal(err)
 		}
@@ -21,7 +22,7 @@ func TestAcceptedLossCreatesNothingOnceTheGroupHasReturned(t *testing.T) {
 		summary := newEmptySummary(1)
 		summary.IsLost = true
 		a.observeReplica(summary)
-		var delayed command
+		var delayed catalogstate.Command
 		if isInFlight {
 			delayed = a.buildExchange().request.Command
 		}
@@ -33,7 +34,7 @@ func TestAcceptedLossCreatesNothingOnceTheGroupHasReturned(t *testing.T) {
 		a.observeReplica(summary)
 		f.applyCommand(&delayed)
 		f.finishExchanges()
-		if record := f.state.getGroup(testGroupID); record.Replicas != nil || !isInFlight && record.Lineage != 5 {
+		if record := f.state.ReadGroup(testGroupID); record.Replicas != nil || !isInFlight && record.Lineage != 5 {
 			t.Errorf("%s: the group was created again: %+v", name, record)
 		}
 	}

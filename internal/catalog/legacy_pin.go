@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (a *Agent) stampVersion(version uint64) wire.CatalogStamp {
 
 // isPinNeeded reports whether record is managed, and no later request has set its placement. Once the catalog has the
 // change, only the origin persists: the report may have come from a member without the pin.
-func (a *Agent) isPinNeeded(pin deferredPin, record *GroupRecord) bool {
+func (a *Agent) isPinNeeded(pin deferredPin, record *catalogstate.GroupRecord) bool {
 	lacksChange := record.Index < pin.Index
 	isPlacementEarlier := record.PlacementVersion <= pin.Since.Epoch
 	if pin.Since.Lineage != a.stored.Catalog.Lineage { // the versions of two catalogs are not comparable
@@ -66,14 +67,14 @@ func (a *Agent) isPinNeeded(pin deferredPin, record *GroupRecord) bool {
 }
 
 // listPinActions returns the action that records the deferred pin of r, if there is one.
-func (a *Agent) listPinActions(r *replica) []action {
+func (a *Agent) listPinActions(r *replica) []catalogstate.Action {
 	pin, exists := a.stored.DeferredPins[r.id]
 	if !exists || r.record == nil || !a.isPinNeeded(pin, r.record) {
 		return nil
 	}
-	place := r.record.buildAction(actionPlace)
+	place := r.record.BuildAction(catalogstate.ActionPlace)
 	place.Since = r.record.PlacementVersion
-	return []action{*place}
+	return []catalogstate.Action{*place}
 }
 
 // maintainDeferredPins drops the pins that are settled, and repeats the others once in each election timeout.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -24,18 +25,20 @@ func TestPinOfTheStoredLineageTakesPrecedence(t *testing.T) {
 }
 
 func TestPinThatProtocolVersion5HasStoredIsRecorded(t *testing.T) {
-	f := newStateFixture()
-	f.reportMembers(Members{Lineage: 1, Index: 1, Term: 1, Voters: []wire.HostID{1, 2, 3}})
-	f.submitAction(f.buildPlacement(3))
+	f := &fillFixture{state: catalogstate.NewState(func() {})}
+	members := catalogstate.Members{Lineage: 1, Index: 1, Term: 1, Voters: []wire.HostID{1, 2, 3}}
+	f.applyCommand(&catalogstate.Command{Host: 1, CatalogLineage: 1, Reports: []catalogstate.Report{{Group: testGroupID, Members: members, VoterCount: 3}}})
+	record := f.state.ReadGroup(testGroupID)
+	if record.VoterCount != 3 {
+		t.Fatalf("VoterCount is %d before the pin, expected 3", record.VoterCount)
+	}
 	agent := &Agent{self: 1, stored: &registryContent{}}
 	encoded := fmt.Sprintf(`{"catalog":{"lineage":7},"seen_placement":{},"deferred_pins":{"%d":{"lineage":1,"index":5,"origin":2}}}`, testGroupID)
 	if err := json.Unmarshal([]byte(encoded), agent.stored); err != nil {
 		t.Fatal(err)
 	}
-	for _, pin := range agent.listPinActions(&replica{id: testGroupID, record: f.getRecord()}) {
-		f.submitAction(&pin)
-	}
-	if voterCount := f.getRecord().VoterCount; voterCount != 0 {
+	f.applyCommand(&catalogstate.Command{Host: 1, Actions: agent.listPinActions(&replica{id: testGroupID, record: &record})})
+	if voterCount := f.state.ReadGroup(testGroupID).VoterCount; voterCount != 0 {
 		t.Errorf("VoterCount is %d, expected 0", voterCount)
 	}
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -31,7 +32,7 @@ type replicaFacts struct {
 	// summary is zero unless isStored is set.
 	summary  *loop.ReplicaSummary
 	isStored bool
-	record   *GroupRecord
+	record   *catalogstate.GroupRecord
 	// isRecordConfirmed says that record arrived removalTimeouts after hasLeftGroup became true, or later.
 	isRecordConfirmed bool
 	// wasListedBefore says that an earlier generation of record has listed the host during this run of the replica.
@@ -54,17 +55,17 @@ func decideReplicaAction(f *replicaFacts) replicaAction {
 	isUnused := summary.EmptyID != 0 && isStopped && !summary.IsTombstone
 	switch {
 	case summary.Latest != nil && slices.Contains(record.DestroyedLineages, summary.Latest.Lineage),
-		summary.Latest != nil && record.isDestroyedAfterRecovery(summary.Latest):
+		summary.Latest != nil && record.IsDestroyedAfterRecovery(summary.Latest):
 		return replicaDeleteDestroyed
 	case summary.EmptyID != 0 && slices.Contains(record.Replicas, summary.EmptyID) && record.RestoringHost == 0:
 		return replicaStoreFirstEntry
-	case f.contact != loop.NoContact && record.State == GroupDestroyed && !f.isContactFromSuccessor():
+	case f.contact != loop.NoContact && record.State == catalogstate.GroupDestroyed && !f.isContactFromSuccessor():
 		return replicaConfirmRecord // the id may have been created again, on other hosts
 	case f.contact == loop.CandidateContact && f.hasMovedAway():
 		return replicaConfirmRecord // an outdated member asks for votes for as long as it runs
 	case f.contact != loop.NoContact:
 		return replicaStart // a membership change does not wait for the catalog
-	case isUnused && record.hasWithdrawnFrom(f.self):
+	case isUnused && record.HasWithdrawnFrom(f.self):
 		return replicaStop
 	case f.hasOutlivedGroup() && !f.isRecordConfirmed:
 		return replicaConfirmRecord
@@ -90,19 +91,6 @@ func (f *replicaFacts) isContactFromSuccessor() bool {
 	return f.contact == loop.LeaderContact && f.record.Term != 0 && wire.HasTermJump(f.contactTerm, f.record.Term)
 }
 
-// isDestroyedAfterRecovery reports whether membership is from before a recovery of a group that has since been destroyed.
-// The record lists only the lineage that the group had last. A later group with the id has at least the record's term.
-func (r *GroupRecord) isDestroyedAfterRecovery(membership *wire.Membership) bool {
-	return r.HasHadLineage(membership.Lineage) && wire.HasTermJump(r.Term, membership.Position.Term) &&
-		r.isOriginDestroyed(membership.Lineage)
-}
-
-// isOriginDestroyed reports whether lineage is of a destroyed group, before or after a recovery, and not of the recorded one.
-func (r *GroupRecord) isOriginDestroyed(lineage uint64) bool {
-	return (r.Lineage == 0 || !wire.HaveSameOrigin(r.Lineage, lineage)) &&
-		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool { return wire.HaveSameOrigin(destroyed, lineage) })
-}
-
 // hasLeftGroup reports whether the replica exists and follows no leader, nor is about to find one.
 func hasLeftGroup(summary *loop.ReplicaSummary) bool {
 	if summary.Group != nil {
@@ -116,14 +104,14 @@ func hasLeftGroup(summary *loop.ReplicaSummary) bool {
 func (f *replicaFacts) hasMovedAway() bool {
 	record, latest := f.record, f.summary.Latest
 	isPlaced := record.VoterCount > 0 || slices.Contains(record.Departed, f.self)
-	if record.State != GroupCreated || record.Index == 0 || record.needsHost(f.self) || !isPlaced {
+	if record.State != catalogstate.GroupCreated || record.Index == 0 || record.NeedsHost(f.self) || !isPlaced {
 		return false
 	}
 	if latest == nil {
 		return !f.isWaitingToJoin()
 	}
 	// A removed replica's log may end in a later membership that never committed. Only the loop can tell.
-	return latest.Lineage == record.Lineage && (f.summary.IsRemoved || !latest.Position.IsNewerThan(record.getPosition()))
+	return latest.Lineage == record.Lineage && (f.summary.IsRemoved || !latest.Position.IsNewerThan(record.GetPosition()))
 }
 
 // hasOutlivedGroup reports whether an empty replica runs, without a leader, for a group that has been destroyed. One
@@ -131,11 +119,11 @@ func (f *replicaFacts) hasMovedAway() bool {
 func (f *replicaFacts) hasOutlivedGroup() bool {
 	summary, record := f.summary, f.record
 	if summary.Group == nil || summary.Latest != nil || len(summary.Group.InitialVoters) > 0 || !hasLeftGroup(summary) ||
-		len(record.DestroyedLineages) == 0 || !record.hasWithdrawnFrom(f.self) || record.needsHost(f.self) {
+		len(record.DestroyedLineages) == 0 || !record.HasWithdrawnFrom(f.self) || record.NeedsHost(f.self) {
 		return false
 	}
 	// The replica may have found a successor that is adding the host, whose leader then has to start it again.
-	hasFoundPredecessor := record.State == GroupDestroyed || f.startsGroups && !slices.Contains(record.FormerOthers, f.self)
+	hasFoundPredecessor := record.State == catalogstate.GroupDestroyed || f.startsGroups && !slices.Contains(record.FormerOthers, f.self)
 	return f.wasListedBefore || summary.HasFoundGroup && hasFoundPredecessor
 }
 
@@ -145,7 +133,7 @@ func (f *replicaFacts) isWaitingToJoin() bool {
 	summary := f.summary
 	isInitialVoter := summary.Group != nil && slices.Contains(summary.Group.InitialVoters, f.self)
 	return summary.Latest == nil && !summary.IsTombstone && summary.EmptyTerm == 0 && !isInitialVoter &&
-		!f.record.hasHost(f.self) && !slices.Contains(f.record.FormerOthers, f.self) &&
+		!f.record.HasHost(f.self) && !slices.Contains(f.record.FormerOthers, f.self) &&
 		!slices.Contains(f.record.Departed, f.self)
 }
 
@@ -155,7 +143,7 @@ func (f *replicaFacts) shouldRun() bool {
 	if latest := f.summary.Latest; latest != nil {
 		return f.summary.ID == wire.CatalogGroup || f.summary.Retention != wire.RetainNone || !f.summary.IsRemoved && latest.HasHost(f.self)
 	}
-	return f.record.hasHost(f.self)
+	return f.record.HasHost(f.self)
 }
 
 // listCreationVoters returns the initial voters if this host is one of them, and the group may not exist yet.
@@ -164,7 +152,7 @@ func (f *replicaFacts) listCreationVoters() []wire.HostID {
 	if voters == nil && f.summary.Group != nil {
 		voters = f.summary.Group.InitialVoters
 	}
-	if f.record.State != GroupPending || f.summary.Latest != nil || !slices.Contains(voters, f.self) {
+	if f.record.State != catalogstate.GroupPending || f.summary.Latest != nil || !slices.Contains(voters, f.self) {
 		return nil
 	}
 	return voters
@@ -181,7 +169,7 @@ func (f *replicaFacts) buildDiscardEvent(action replicaAction) loop.DiscardGroup
 		event.Lineage = f.summary.Latest.Lineage
 	}
 	if action != replicaDeleteDestroyed {
-		event.RemovedAt = new(f.record.getPosition())
+		event.RemovedAt = new(f.record.GetPosition())
 	}
 	return event
 }

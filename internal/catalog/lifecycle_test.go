@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -22,17 +23,17 @@ func TestDecideReplicaAction(t *testing.T) {
 	var (
 		run           = task.NewGroup(testGroupID, nil)
 		selfOnly      = []wire.HostID{self}
-		withSelf      = Members{Lineage: lineage, Index: 10, Term: 1, Voters: []wire.HostID{self, other}}
-		withoutSelf   = Members{Lineage: lineage, Index: 10, Term: 1, Voters: []wire.HostID{other}}
+		withSelf      = catalogstate.Members{Lineage: lineage, Index: 10, Term: 1, Voters: []wire.HostID{self, other}}
+		withoutSelf   = catalogstate.Members{Lineage: lineage, Index: 10, Term: 1, Voters: []wire.HostID{other}}
 		olderLog      = newLog(lineage, 5, self, other)
 		newerLog      = newLog(lineage, 15, self, other)
-		listed        = GroupRecord{Members: withSelf}
-		pinned        = GroupRecord{Members: withoutSelf}
-		managed       = GroupRecord{Members: withoutSelf, GroupPlacement: GroupPlacement{VoterCount: 1}}
-		departed      = GroupRecord{Members: withoutSelf, GroupPlacement: GroupPlacement{Departed: selfOnly}}
-		destroyed     = GroupRecord{State: GroupDestroyed, DestroyedLineages: []uint64{lineage}}
-		requested     = GroupRecord{State: GroupPending, RequestedVoters: selfOnly}
-		created       = GroupRecord{Members: Members{Lineage: lineage, Voters: selfOnly}, Replicas: []wire.ReplicaID{9}}
+		listed        = catalogstate.GroupRecord{Members: withSelf}
+		pinned        = catalogstate.GroupRecord{Members: withoutSelf}
+		managed       = catalogstate.GroupRecord{Members: withoutSelf, GroupPlacement: catalogstate.GroupPlacement{VoterCount: 1}}
+		departed      = catalogstate.GroupRecord{Members: withoutSelf, GroupPlacement: catalogstate.GroupPlacement{Departed: selfOnly}}
+		destroyed     = catalogstate.GroupRecord{State: catalogstate.GroupDestroyed, DestroyedLineages: []uint64{lineage}}
+		requested     = catalogstate.GroupRecord{State: catalogstate.GroupPending, RequestedVoters: selfOnly}
+		created       = catalogstate.GroupRecord{Members: catalogstate.Members{Lineage: lineage, Voters: selfOnly}, Replicas: []wire.ReplicaID{9}}
 		returning     = departed
 		restoring     = created
 		removed       = summary{Group: run, Latest: olderLog, IsRemoved: true}
@@ -40,12 +41,12 @@ func TestDecideReplicaAction(t *testing.T) {
 		contactedOnce = summary{Group: run, EmptyID: 9, EmptyTerm: 3, IsLeaderOverdue: true}
 		tombstone     = summary{EmptyID: 9, IsTombstone: true}
 	)
-	returning.Move = &RecordedMove{}
+	returning.Move = &catalogstate.RecordedMove{}
 	returning.Move.Add = self
 	restoring.RestoringHost = other
 	for name, test := range map[string]struct {
 		summary                      summary
-		record                       GroupRecord
+		record                       catalogstate.GroupRecord
 		isAbsent, isStale, isCatalog bool
 		contact                      loop.ContactKind
 		expected                     replicaAction

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const listingTimeouts = 600
 // The catalog never deletes a record.
 type listing struct {
 	// groups holds every group record at groupsVersion, in ascending order.
-	groups        []*GroupRecord
+	groups        []*catalogstate.GroupRecord
 	groupsVersion uint64
 	listedAt      time.Duration
 	// client.hosts has every host record, at hostsVersion or later.
@@ -31,7 +32,7 @@ func (l *listing) expireGroups(cutoff time.Duration) {
 	}
 }
 
-func (l *listing) restrictQuery(q *query) {
+func (l *listing) restrictQuery(q *catalogstate.Query) {
 	if q.AllGroups {
 		q.AllGroupsSince = l.groupsVersion
 	}
@@ -41,16 +42,18 @@ func (l *listing) restrictQuery(q *query) {
 }
 
 // completeAnswer adds the unchanged records to the answer to q. hosts already includes those of received.
-func (l *listing) completeAnswer(now time.Duration, q *query, received *answer, hosts map[wire.HostID]HostRecord) {
+func (l *listing) completeAnswer(now time.Duration, q *catalogstate.Query, received *catalogstate.Answer, hosts map[wire.HostID]catalogstate.HostRecord) {
 	if q.AllGroups {
-		isChanged := func(record *GroupRecord) bool { return findGroup(received.Groups, record.ID) != nil }
+		isChanged := func(record *catalogstate.GroupRecord) bool {
+			return catalogstate.FindGroup(received.Groups, record.ID) != nil
+		}
 		l.groups = append(slices.DeleteFunc(l.groups, isChanged), received.Groups...)
-		slices.SortFunc(l.groups, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
+		slices.SortFunc(l.groups, func(x, y *catalogstate.GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
 		l.groupsVersion, l.listedAt = received.Version, now
 		received.Groups = slices.Clone(l.groups)
 	}
 	if q.AllHosts {
 		l.hostsVersion = received.Version
-		received.Hosts = slices.SortedFunc(maps.Values(hosts), func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
+		received.Hosts = slices.SortedFunc(maps.Values(hosts), func(x, y catalogstate.HostRecord) int { return cmp.Compare(x.ID, y.ID) })
 	}
 }

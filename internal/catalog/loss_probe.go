@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -28,13 +29,13 @@ const lossProbeTimeouts = 2
 
 // advanceLossProbe probes the host of record. It starts again if the record has changed, as a registration does, or
 // if the catalog has not answered for an election timeout, during which nobody was asked.
-func (a *Agent) advanceLossProbe(p *lossProbe, record *HostRecord) (isRunning, isComplete bool) {
+func (a *Agent) advanceLossProbe(p *lossProbe, record *catalogstate.HostRecord) (isRunning, isComplete bool) {
 	if p.survey.firstID == 0 || p.recordVersion != record.Version || a.now > p.advancedAt+a.config.ElectionTimeout {
 		*p = lossProbe{survey: survey{firstID: a.surveys.lastID + 1, startedAt: a.now}, recordVersion: record.Version}
 	}
 	p.advancedAt = a.now
-	witnesses := slices.Concat(selectContacts(a.stored.KnownHosts.listHosts(), record.ID), a.stored.Catalog.Voters)
-	witnesses = slices.DeleteFunc(sortHosts(append(witnesses, a.self)), func(host wire.HostID) bool {
+	witnesses := slices.Concat(catalogstate.SelectContacts(a.stored.KnownHosts.ListHosts(), record.ID), a.stored.Catalog.Voters)
+	witnesses = slices.DeleteFunc(catalogstate.SortHosts(append(witnesses, a.self)), func(host wire.HostID) bool {
 		return host == record.ID || a.registry.IsDecommissioned(host)
 	})
 	a.advanceSurvey(&p.survey, witnesses, surveyRequest{Probe: &probeRequest{Host: record.ID, Age: a.now - p.survey.startedAt}})
@@ -49,7 +50,7 @@ func (c *contact) hasRunWithDataSince(start time.Duration) bool {
 // hasLossDeclaration reports whether the action of c must not be sent twice. A repetition could commit once the host has
 // returned, even with its vote, so the call decides again after the next answer.
 func (c *Call) hasLossDeclaration() bool {
-	return c.action != nil && c.action.Kind == actionDeclareLost
+	return c.action != nil && c.action.Kind == catalogstate.ActionDeclareLost
 }
 
 // withdrawLossDeclarations follows a failed attempt.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -12,13 +13,13 @@ func TestLossDeclarationIsNotRepeatedToANewCatalogWithoutAProbe(t *testing.T) {
 	f.finishExchanges()
 	agent := f.agents[1]
 	// The declaration never reaches the catalog.
-	runQuery := func() (actions []action) {
+	runQuery := func() (actions []catalogstate.Action) {
 		agent.now += time.Second / 2
 		agent.client.isSyncDue = true
 		agent.client.current = agent.buildExchange()
 		sent := &agent.client.current.request
 		if len(sent.Command.Actions) == 0 {
-			agent.handleAnswer(f.state.answerQuery(1, &sent.Query))
+			agent.handleAnswer(f.state.AnswerQuery(1, &sent.Query))
 		}
 		return sent.Command.Actions
 	}
@@ -29,7 +30,7 @@ func TestLossDeclarationIsNotRepeatedToANewCatalogWithoutAProbe(t *testing.T) {
 		}
 	}
 	agent.recordContact(2, wire.InheritedIncarnation, &message{})
-	agent.learnCatalog(&Members{Lineage: wire.MakeLineage(2, 0)})
+	agent.learnCatalog(&catalogstate.Members{Lineage: wire.MakeLineage(2, 0)})
 	if actions := append(runQuery(), runQuery()...); len(actions) > 0 || !call.isDone || call.Err == nil {
 		t.Errorf("for a running host, the call has sent %+v and has the error %v, expected a refusal", actions, call.Err)
 	}

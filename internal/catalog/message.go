@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,7 +13,7 @@ import (
 // message passes between two agents. It may be lost, delayed or duplicated.
 type message struct {
 	// Every message says which catalog its sender knows, with the addresses of its members.
-	Catalog   Members                `json:"catalog,omitzero"`
+	Catalog   catalogstate.Members   `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
 
 	// IsNew is registryContent.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
@@ -36,7 +37,7 @@ type message struct {
 	IsBusy bool `json:"busy,omitempty"`
 	// KnownHosts stands for that of each answer in ForwardedResponses. While hosts register in random order it has
 	// thousands of ranges, so a copy in each answer would cost a forwarder the square of the cluster's size.
-	KnownHosts hostSet `json:"known_hosts,omitempty"`
+	KnownHosts catalogstate.HostSet `json:"known_hosts,omitempty"`
 
 	// At most one of the remaining fields is set, and only without requests and responses.
 	Wait         *waitNotice    `json:"wait,omitempty"`
@@ -48,7 +49,7 @@ type message struct {
 	InitStatus    *initStatus                  `json:"init_status,omitempty"`
 	Rebuild       *rebuildRequest              `json:"rebuild,omitempty"`
 	Destroy       *destroyRequest              `json:"destroy,omitempty"`
-	Moves         []RecordedMove               `json:"moves,omitempty"`
+	Moves         []catalogstate.RecordedMove  `json:"moves,omitempty"`
 	Pins          map[wire.GroupID]deferredPin `json:"pins,omitempty"`
 	PinQuery      *pinQuery                    `json:"pin_query,omitempty"`
 	PinAnswer     *pinAnswer                   `json:"pin_answer,omitempty"`
@@ -70,7 +71,7 @@ func (a *Agent) send(host wire.HostID, m *message) {
 	}
 	hasAnswer := slices.ContainsFunc(responses, func(response *exchangeResponse) bool { return response.Answer != nil })
 	a.environment.PostEvent(loop.SendCatalogMessage{Peer: host, Lane: lane, Message: wire.CatalogMessage{
-		IsConfirmed: hasAnswer || m.Survey != nil && m.Survey.IsInvitation, Data: encodeJSON(m),
+		IsConfirmed: hasAnswer || m.Survey != nil && m.Survey.IsInvitation, Data: catalogstate.EncodeJSON(m),
 	}})
 }
 
@@ -110,7 +111,7 @@ func (m *message) addResponse(response *exchangeResponse, isForReceiver bool) {
 	}
 	if known := response.getKnownHosts(); len(known) > 0 {
 		if !slices.Equal(known, m.KnownHosts) {
-			m.KnownHosts = mergeRanges(m.KnownHosts, known)
+			m.KnownHosts = catalogstate.MergeRanges(m.KnownHosts, known)
 		}
 		response = &exchangeResponse{ID: response.ID, Answer: new(*response.Answer)}
 		response.Answer.KnownHosts, response.Answer.HasSharedHosts = nil, true
@@ -118,7 +119,7 @@ func (m *message) addResponse(response *exchangeResponse, isForReceiver bool) {
 	m.ForwardedResponses = append(m.ForwardedResponses, response)
 }
 
-func (r *exchangeResponse) getKnownHosts() hostSet {
+func (r *exchangeResponse) getKnownHosts() catalogstate.HostSet {
 	if r.Answer == nil {
 		return nil
 	}

@@ -2,9 +2,8 @@ package catalog
 
 import (
 	"errors"
-	"maps"
-	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -25,7 +24,7 @@ func (a *Agent) isCatalogReplaced() bool {
 
 // mayBeForgotten reports whether the pending record may be of a group that only the replaced catalog knew. The agent checks
 // that before it enrolls, because Apply cannot until the upgrade is finalized.
-func (a *Agent) mayBeForgotten(record *GroupRecord) bool {
+func (a *Agent) mayBeForgotten(record *catalogstate.GroupRecord) bool {
 	return record.RequestID == 0 && a.isCatalogReplaced()
 }
 
@@ -33,41 +32,12 @@ func (a *Agent) mayBeForgotten(record *GroupRecord) bool {
 func (c *registryContent) storeOmissions(omissions storage.Omissions) {
 	c.HasUnlistedGroups = omissions.IsIncomplete
 	for _, id := range omissions.Groups {
-		c.RestoredGroups = append(c.RestoredGroups, report{Group: id, Members: Members{Term: omissions.MinTerm}, IsOmitted: true})
+		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true})
 	}
-}
-
-// applyOmission leaves the record pending until the fill ends, because another host may have a backup with the group.
-func (s *State) applyOmission(reported *report) {
-	if record := s.getGroup(reported.Group); s.IsCollectingHostReports && record.isUnused() {
-		record.IsMissing, record.MinTerm = true, reported.Term
-		s.putGroup(record)
-	}
-}
-
-// destroyOmittedGroups follows the end of a fill.
-func (s *State) destroyOmittedGroups() {
-	for _, id := range slices.Sorted(maps.Keys(s.decodedGroups)) {
-		if s.getGroup(id).IsMissing {
-			s.destroyMissingGroup(id)
-		}
-	}
-}
-
-// destroyMissingGroup records id as destroyed and reports true, unless the group exists or was requested.
-func (s *State) destroyMissingGroup(id wire.GroupID) bool {
-	previous := s.getGroup(id)
-	if previous.State != GroupPending || previous.RequestID != 0 {
-		return false
-	}
-	record := previous.beginGeneration(GroupDestroyed)
-	record.IsMissing = true
-	s.putGroup(record)
-	return true
 }
 
 // describeDestruction returns why the group of a destroyed record does not exist.
-func (r *GroupRecord) describeDestruction() error {
+func describeDestruction(r *catalogstate.GroupRecord) error {
 	if r.IsMissing {
 		return errGroupMissing
 	}

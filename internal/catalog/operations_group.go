@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -23,13 +24,13 @@ type destroyRequest struct {
 }
 
 // startGroupCall starts a call that passes the record of id to handleRecord after each of its exchanges.
-func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, record *GroupRecord)) *Call {
+func (a *Agent) startGroupCall(id wire.GroupID, handleRecord func(call *Call, record *catalogstate.GroupRecord)) *Call {
 	pollInterval := minCallPollInterval.ToDuration(a.config.ElectionTimeout)
 	return a.startCall(&Call{
-		query: query{Groups: []wire.GroupID{id}}, isRoutine: true,
-		handleAnswer: func(call *Call, received *answer) {
+		query: catalogstate.Query{Groups: []wire.GroupID{id}}, isRoutine: true,
+		handleAnswer: func(call *Call, received *catalogstate.Answer) {
 			call.action = nil
-			handleRecord(call, cmp.Or(findGroup(received.Groups, id), &GroupRecord{ID: id, State: GroupPending}))
+			handleRecord(call, cmp.Or(catalogstate.FindGroup(received.Groups, id), &catalogstate.GroupRecord{ID: id, State: catalogstate.GroupPending}))
 			if call.action == nil {
 				call.nextAt = a.now + pollInterval
 				pollInterval = min(2*pollInterval, maxCallPollInterval.ToDuration(a.config.ElectionTimeout))
@@ -52,13 +53,13 @@ func (a *Agent) CreateManagedGroup(id wire.GroupID, voterCount int, skippedHosts
 }
 
 func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount int, skippedHosts []wire.HostID) *Call {
-	var sent *action
-	creation := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+	var sent *catalogstate.Action
+	creation := a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
 		isOwn := sent != nil && record.RequestID == sent.RequestID
 		switch {
-		case record.State == GroupCreated && isOwn:
+		case record.State == catalogstate.GroupCreated && isOwn:
 			call.finish(nil)
-		case record.State == GroupCreated:
+		case record.State == catalogstate.GroupCreated:
 			call.finish(ErrGroupExists)
 		case a.client.destinationCount < voterCount:
 			call.Err = cmp.Or(a.describeFill(), fmt.Errorf("the group needs %d hosts that run and have "+
@@ -68,14 +69,14 @@ func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount in
 				sent = a.buildCreateAction(record, voters, voterCount)
 				call.action = sent
 			}
-		case record.State == GroupDestroyed:
+		case record.State == catalogstate.GroupDestroyed:
 			call.finish(errGroupDestroyed)
 		case record.RequestedVoters == nil:
 			call.Err = cmp.Or(a.describeFill(), errors.New("the catalog has not chosen the group's hosts"))
 		default:
-			call.Err = cmp.Or(a.describeFill(), record.describeWait(record.RequestedVoters))
+			call.Err = cmp.Or(a.describeFill(), record.DescribeWait(record.RequestedVoters))
 			for _, host := range record.RequestedVoters {
-				if record.findEnrollment(host) == nil && voterCount == 0 { // the placement job notifies those that it chose
+				if record.FindEnrollment(host) == nil && voterCount == 0 { // the placement job notifies those that it chose
 					a.send(host, &message{IsNotice: true})
 				}
 			}
@@ -85,8 +86,8 @@ func (a *Agent) createGroup(id wire.GroupID, voters []wire.HostID, voterCount in
 	return creation
 }
 
-func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID, voterCount int) *action {
-	create := record.buildAction(actionCreate)
+func (a *Agent) buildCreateAction(record *catalogstate.GroupRecord, voters []wire.HostID, voterCount int) *catalogstate.Action {
+	create := record.BuildAction(catalogstate.ActionCreate)
 	create.Voters = voters
 	create.VoterCount = voterCount
 	create.RequestID = a.config.Random.Uint64() | 1
@@ -94,17 +95,12 @@ func (a *Agent) buildCreateAction(record *GroupRecord, voters []wire.HostID, vot
 	return create
 }
 
-// buildAction returns an action that takes effect only if the record is still in the same state.
-func (r *GroupRecord) buildAction(kind actionKind) *action {
-	return &action{Kind: kind, Group: r.ID, Generation: r.Generation, State: r.State, Lineage: r.Lineage}
-}
-
 // DestroyGroup begins the destruction of a group. Unless isForced is set, the group first ends its own log, so that it
 // acknowledges nothing once its id can be used again. Its members then report that to the catalog.
 func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
-	var first *GroupRecord
-	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
-		if a.client.isCollectingHostReports && record.State == GroupPending {
+	var first *catalogstate.GroupRecord
+	return a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
+		if a.client.isCollectingHostReports && record.State == catalogstate.GroupPending {
 			call.Err = a.describeFill()
 			return
 		}
@@ -112,12 +108,12 @@ func (a *Agent) DestroyGroup(id wire.GroupID, isForced bool) *Call {
 		switch {
 		case record.Version == 0:
 			call.finish(ErrGroupNotFound)
-		case record.State == GroupDestroyed || slices.Contains(record.DestroyedLineages, first.Lineage):
+		case record.State == catalogstate.GroupDestroyed || slices.Contains(record.DestroyedLineages, first.Lineage):
 			call.finish(nil)
 		case record.Generation != first.Generation:
 			call.finish(errors.New("another call has created the group meanwhile"))
-		case isForced || record.State == GroupPending:
-			call.action = record.buildAction(actionDestroy)
+		case isForced || record.State == catalogstate.GroupPending:
+			call.action = record.BuildAction(catalogstate.ActionDestroy)
 		default:
 			call.Err = fmt.Errorf("the group has not committed its end on hosts %v; "+
 				"check that they run and reach each other", record.Voters)
@@ -139,15 +135,15 @@ func (a *Agent) handleDestroyRequest(destroy *destroyRequest) {
 
 // LocateGroup begins the lookup of a group's record.
 func (a *Agent) LocateGroup(id wire.GroupID) *Call {
-	return a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+	return a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
 		if id == wire.CatalogGroup {
-			record = &GroupRecord{Members: a.stored.Catalog}
+			record = &catalogstate.GroupRecord{Members: a.stored.Catalog}
 		}
 		switch {
-		case record.State == GroupCreated:
-			call.Groups = []*GroupRecord{record}
+		case record.State == catalogstate.GroupCreated:
+			call.Groups = []*catalogstate.GroupRecord{record}
 			call.finish(nil)
-		case a.client.isCollectingHostReports && record.State == GroupPending:
+		case a.client.isCollectingHostReports && record.State == catalogstate.GroupPending:
 			call.Err = a.describeFill()
 		default:
 			call.finish(ErrGroupNotFound)
@@ -159,8 +155,8 @@ func (a *Agent) LocateGroup(id wire.GroupID) *Call {
 // If listsGroups is set, it returns every record.
 func (a *Agent) Synchronize(listsGroups bool) *Call {
 	return a.startCall(&Call{
-		query: query{AllGroups: listsGroups, AllHosts: true},
-		handleAnswer: func(call *Call, received *answer) {
+		query: catalogstate.Query{AllGroups: listsGroups, AllHosts: true},
+		handleAnswer: func(call *Call, received *catalogstate.Answer) {
 			call.Groups = received.Groups
 			call.finish(nil)
 		},

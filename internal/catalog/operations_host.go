@@ -3,33 +3,34 @@ package catalog
 import (
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // startAction begins a call that ends once requested has been applied.
-func (a *Agent) startAction(requested *action) *Call {
-	return a.startCall(&Call{action: requested, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }})
+func (a *Agent) startAction(requested *catalogstate.Action) *Call {
+	return a.startCall(&Call{action: requested, handleAnswer: func(call *Call, _ *catalogstate.Answer) { call.finish(nil) }})
 }
 
 // FetchHosts is Synchronize for only the changes that concern this host, and the records of hosts.
 func (a *Agent) FetchHosts(hosts ...wire.HostID) *Call {
 	return a.startCall(&Call{
-		query: query{Hosts: hosts}, handleAnswer: func(call *Call, _ *answer) { call.finish(nil) }, isRoutine: true,
+		query: catalogstate.Query{Hosts: hosts}, handleAnswer: func(call *Call, _ *catalogstate.Answer) { call.finish(nil) }, isRoutine: true,
 	})
 }
 
 // VacateHost begins a call that makes the catalog leave host, unless that is a member of a group.
 func (a *Agent) VacateHost(host wire.HostID) *Call {
-	return a.startAction(&action{Kind: actionVacate, Host: host})
+	return a.startAction(&catalogstate.Action{Kind: catalogstate.ActionVacate, Host: host})
 }
 
 // DeclareHostLost begins the exclusion of the data directory that host has now. A fill then no longer waits for it.
 func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	var probe lossProbe
-	var declared HostRecord // the record for which the latest action was built
+	var declared catalogstate.HostRecord // the record for which the latest action was built
 	var emptiness survey
-	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, isLossDeclaration: true, handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{query: catalogstate.Query{Hosts: []wire.HostID{host}}, isLossDeclaration: true, handleAnswer: func(call *Call, _ *catalogstate.Answer) {
 		record, exists := a.client.hosts[host]
 		if !exists && a.client.isCollectingHostReports && a.client.registeredRevision == 0 && !a.stored.IsNew {
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout) // this host's registration may name host
@@ -42,7 +43,7 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 		// An empty directory may register between the declaration and this answer, which ends HostLost.
 		isExcluded := record.LostAt.IsNewerThan(declared.LostAt) && record.LostAt.IsNewerThan(declared.JoinedAt)
 		// While the record has the declared version, the action can still commit, and exclude a later directory.
-		isLost := record.State == HostLost && record.Version != declared.Version
+		isLost := record.State == catalogstate.HostLost && record.Version != declared.Version
 		if record.IsDecommissioned || (isLost || isExcluded) && call.hasSentChange {
 			call.finish(nil)
 			return
@@ -54,7 +55,7 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 			call.finish(fmt.Errorf("%w: host %d is running", request.ErrInvalidChange, host))
 		case isComplete && call.Err == nil:
 			declared = record
-			call.action = &action{Kind: actionDeclareLost, Host: host, Generation: record.Version}
+			call.action = &catalogstate.Action{Kind: catalogstate.ActionDeclareLost, Host: host, Generation: record.Version}
 		default:
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
 		}
@@ -65,8 +66,8 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 // have been rolled back since its last registration, so each must also answer with that version.
 func (a *Agent) FinalizeUpgrade() *Call {
 	var versions survey
-	return a.startCall(&Call{query: query{AllHosts: true}, handleAnswer: func(call *Call, received *answer) {
-		version := findCommonProtocolVersion(a.client.hosts)
+	return a.startCall(&Call{query: catalogstate.Query{AllHosts: true}, handleAnswer: func(call *Call, received *catalogstate.Answer) {
+		version := catalogstate.FindCommonProtocolVersion(a.client.hosts)
 		if call.action != nil || version <= received.MinProtocolVersion {
 			call.finish(nil)
 			return
@@ -74,7 +75,7 @@ func (a *Agent) FinalizeUpgrade() *Call {
 		var silent []wire.HostID
 		for _, record := range received.Hosts {
 			switch c := a.getContact(record.ID); {
-			case !record.isIncluded():
+			case !record.IsIncluded():
 			case !versions.isAnsweredBy(c):
 				silent = append(silent, record.ID)
 			case max(c.answer.Rules, c.answer.MaxProtocolVersion) < version:
@@ -83,7 +84,7 @@ func (a *Agent) FinalizeUpgrade() *Call {
 			}
 		}
 		if len(silent) == 0 {
-			call.action, call.Err = &action{Kind: actionFinalizeUpgrade}, nil
+			call.action, call.Err = &catalogstate.Action{Kind: catalogstate.ActionFinalizeUpgrade}, nil
 			return
 		}
 		a.advanceSurvey(&versions, silent, surveyRequest{})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -14,20 +15,20 @@ import (
 // group keeps the voters that it has after the move in progress. Any other placement needs a majority of the group,
 // which orders it after the manual changes.
 func (a *Agent) PlaceGroup(id wire.GroupID, voters []wire.HostID, voterCount int) *Call {
-	return a.placeGroup(id, voters, func(*GroupRecord) int { return voterCount })
+	return a.placeGroup(id, voters, func(*catalogstate.GroupRecord) int { return voterCount })
 }
 
 // ManageGroup is PlaceGroup with the number of voters that the group has once its changes in progress have finished.
 func (a *Agent) ManageGroup(id wire.GroupID) *Call {
-	return a.placeGroup(id, nil, func(record *GroupRecord) int {
+	return a.placeGroup(id, nil, func(record *catalogstate.GroupRecord) int {
 		isReplacement := func(learner wire.Learner) bool { return learner.Replaces != 0 }
 		addedCount := len(slices.DeleteFunc(slices.Clone(record.Learners), isReplacement))
 		return cmp.Or(record.VoterCount, len(record.Target), len(record.Voters)+addedCount)
 	})
 }
 
-func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount func(*GroupRecord) int) *Call {
-	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount func(*catalogstate.GroupRecord) int) *Call {
+	call := a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
 		voterCount := getVoterCount(record)
 		isReached := record.Target == nil && record.Move == nil && slices.Equal(record.Voters, voters)
 		// The request is sent even if the group is managed already, so that it voids a deferredPin.
@@ -37,9 +38,9 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 			return !exists || host.DescribeForPlanner().IsLeaving
 		})
 		switch {
-		case a.client.isCollectingHostReports && record.State == GroupPending:
+		case a.client.isCollectingHostReports && record.State == catalogstate.GroupPending:
 			call.Err = a.describeFill()
-		case record.State != GroupCreated:
+		case record.State != catalogstate.GroupCreated:
 			call.finish(ErrGroupNotFound)
 		case i >= 0:
 			call.finish(fmt.Errorf("%w: host %d has not joined the cluster, or is being decommissioned",
@@ -48,7 +49,7 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 		case hasVoterCount && (isReached || slices.Equal(record.Target, voters)):
 			call.finish(nil)
 		default:
-			call.action = record.buildAction(actionPlace)
+			call.action = record.BuildAction(catalogstate.ActionPlace)
 			call.action.Voters = voters
 			call.action.VoterCount = voterCount
 			call.action.Since = a.client.version
@@ -60,24 +61,24 @@ func (a *Agent) placeGroup(id wire.GroupID, voters []wire.HostID, getVoterCount 
 
 // ConfirmRepair begins a call that takes all silent hosts for dead.
 func (a *Agent) ConfirmRepair() *Call {
-	return a.startCall(&Call{handleAnswer: func(call *Call, received *answer) {
+	return a.startCall(&Call{handleAnswer: func(call *Call, received *catalogstate.Answer) {
 		if call.action != nil {
 			call.finish(nil)
 		}
-		call.action = &action{Kind: actionConfirmRepair, Since: received.Version}
+		call.action = &catalogstate.Action{Kind: catalogstate.ActionConfirmRepair, Since: received.Version}
 	}})
 }
 
 // RecommissionHost begins a call that lets the planner use a leaving or vacated host again.
 func (a *Agent) RecommissionHost(host wire.HostID) *Call {
-	return a.startCall(&Call{query: query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, received *answer) {
+	return a.startCall(&Call{query: catalogstate.Query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, received *catalogstate.Answer) {
 		switch record, exists := a.client.hosts[host]; {
 		case !exists:
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))
 		case record.IsDecommissioned:
 			call.finish(fmt.Errorf("%w: host %d is decommissioned already", request.ErrInvalidChange, host))
 		case record.IsLeaving || record.IsCordoned:
-			call.action = &action{Kind: actionRecommission, Host: host, Since: received.Version}
+			call.action = &catalogstate.Action{Kind: catalogstate.ActionRecommission, Host: host, Since: received.Version}
 		default:
 			call.finish(nil)
 		}
@@ -91,7 +92,7 @@ const pollDelayPerRecord = 100 * time.Microsecond
 // reported its disk space. If that host has failed, the decommission begins, and makes no move to it.
 const firstConditionTimeouts = 4
 
-func isAwaitingCondition(record HostRecord) bool {
+func isAwaitingCondition(record catalogstate.HostRecord) bool {
 	host := record.DescribeForPlanner()
 	return record.IsStarting && host.IsDestination()
 }
@@ -105,8 +106,8 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 	var isUnchecked bool
 	check := decommissionCheck{host: host, probes: map[wire.HostID]*survey{}}
 	return a.startCall(&Call{
-		query: query{AllHosts: true, GroupsOf: []wire.HostID{host}},
-		handleAnswer: func(call *Call, received *answer) {
+		query: catalogstate.Query{AllHosts: true, GroupsOf: []wire.HostID{host}},
+		handleAnswer: func(call *Call, received *catalogstate.Answer) {
 			firstVersion = cmp.Or(firstVersion, received.Version)
 			// The report of a removal, or the registration of a new host, may be on its way.
 			failAt = cmp.Or(failAt, a.now+a.config.ElectionTimeout)
@@ -136,7 +137,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 				time.Duration(len(received.Hosts)+len(groups))*pollDelayPerRecord
 			switch {
 			case conflict != nil && record.IsLeaving:
-				call.action, call.nextAt = &action{Kind: actionRecommission, Host: host, Since: received.Version}, a.now
+				call.action, call.nextAt = &catalogstate.Action{Kind: catalogstate.ActionRecommission, Host: host, Since: received.Version}, a.now
 			case conflict != nil:
 				call.finish(fmt.Errorf("%w: %w", request.ErrInvalidChange, conflict))
 			case !record.IsLeaving && record.LeavingVersion > firstVersion:
@@ -146,7 +147,7 @@ func (a *Agent) DecommissionHost(host wire.HostID) *Call {
 			case obstacle == nil && slices.ContainsFunc(received.Hosts, isAwaitingCondition) && a.now < beginAt:
 			case obstacle == nil:
 				isUnchecked = !record.IsLeaving
-				call.action = &action{Kind: actionDecommission, Host: host, Since: received.Version}
+				call.action = &catalogstate.Action{Kind: catalogstate.ActionDecommission, Host: host, Since: received.Version}
 				if !call.hasSentChange {
 					call.nextAt = a.now
 				}

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,28 +14,16 @@ import (
 var errRecoveryOfOutdatedLog = errors.New("this replica was recovered from a log that is older than a destroyed group with its " +
 	"id, so it does not serve; save it with backup --allow-stale (BackupOptions.AllowStale) before you delete it (Host.DeleteGroup)")
 
-// isLogOutdated reports whether a log with lineage and term precedes a destroyed group. The report of a forgotten group
-// needs no such check while another group is recorded, since the catalog then keeps that one.
-func (r *GroupRecord) isLogOutdated(lineage, term uint64) bool {
-	return len(r.DestroyedLineages) > 0 && wire.HasTermJump(r.Term, term) &&
-		(r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, lineage) && r.mayHaveDestroyedRecoveryOf(lineage))
-}
-
-// mayHaveDestroyedRecoveryOf reports whether the counter of a destroyed lineage follows that of lineage.
-func (r *GroupRecord) mayHaveDestroyedRecoveryOf(lineage uint64) bool {
-	return slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool { return wire.IsLaterLineage(destroyed, lineage) })
-}
-
 // checkOutdatedLog reports whether the record of r shows its log as outdated, and whether that record answers its report. An
 // earlier record may lack a restored group, whose first snapshot has the terms of the backup, so it counts only together
 // with the lineage counters.
 func (r *replica) checkOutdatedLog() (isOutdated, isConfirmed bool) {
 	latest := r.summary.Latest
-	if latest == nil || r.record == nil || !r.record.isLogOutdated(latest.Lineage, latest.Position.Term) {
+	if latest == nil || r.record == nil || !r.record.IsLogOutdated(latest.Lineage, latest.Position.Term) {
 		return false, false
 	}
 	isConfirmed = r.reported == cmp.Or(r.summary.Committed, latest)
-	return isConfirmed || r.record.mayHaveDestroyedRecoveryOf(latest.Lineage), isConfirmed
+	return isConfirmed || r.record.MayHaveDestroyedRecoveryOf(latest.Lineage), isConfirmed
 }
 
 // hasOutdatedLineage reports whether the registry lists the lineage of r, or one from which it was recovered.

@@ -1,52 +1,27 @@
 package catalog
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func (f *stateFixture) requestManagedGroup(id wire.GroupID, voterCount int) {
-	record := f.getGroup(id)
-	create := record.buildAction(actionCreate)
-	create.VoterCount, create.RequestID = voterCount, 1
-	f.applyCommand(&command{Actions: []action{*create}})
-}
-
-func TestIncrementalCopyOfTheRecordsEqualsAFullOne(t *testing.T) {
-	f, random := newStateFixture(), rand.New(rand.NewPCG(1, 0))
-	var copied records
-	for step := range 100 {
-		for range random.IntN(50) {
-			if record := f.getGroup(wire.GroupID(1 + random.IntN(600))); random.IntN(2) == 0 {
-				f.applyCommand(&command{Actions: []action{*record.buildAction(actionDestroy)}})
-			} else {
-				f.requestManagedGroup(record.ID, 3)
-			}
-		}
-		if step%25 == 0 { // as after a snapshot
-			f.recentChanges = recentChanges{baseVersion: f.Version}
-		}
-		copied = f.copyRecords(&copied)
-		expected := slices.DeleteFunc(f.listRecords(), func(record *GroupRecord) bool { return record.State == GroupDestroyed })
-		if !slices.Equal(copied.groups, expected) {
-			t.Fatalf("at step %d the copy has %d records, which differ from the %d of the state", step, len(copied.groups), len(expected))
-		}
-	}
-}
-
 func TestRequestedGroupGetsVotersWithoutAPlan(t *testing.T) {
-	f, a := newStateFixture(), &Agent{}
-	f.requestManagedGroup(1, 1)
+	f, a := &fillFixture{state: catalogstate.NewState(func() {})}, &Agent{}
+	requestGroup := func(id wire.GroupID, voterCount int) {
+		create := catalogstate.Action{Kind: catalogstate.ActionCreate, Group: id, State: catalogstate.GroupPending, VoterCount: voterCount, RequestID: 1}
+		f.applyCommand(&catalogstate.Command{CatalogLineage: 1, Actions: []catalogstate.Action{create}})
+	}
+	requestGroup(1, 1)
 	j, s := &a.placementJob, &a.placementJob.schedule
-	j.state, j.records = f.State, f.copyRecords(&records{})
+	j.state, j.records = f.state, f.state.CopyRecords(&catalogstate.Records{})
 	j.plan = placement.MakePlan(&placement.View{Hosts: []placement.Host{{ID: 1, AcceptsReplicas: true}, {ID: 2, AcceptsReplicas: true}}})
-	s.version, s.assignedVersion = f.Version, f.Version
+	s.version, s.assignedVersion = f.state.Version, f.state.Version
 
-	f.requestManagedGroup(2, 2)
+	requestGroup(2, 2)
 	a.updateAssignments()
 	assignments := s.takeAssignments(false)
 	if len(assignments) != 1 || assignments[0].Group != 2 || !slices.Equal(assignments[0].Voters, []wire.HostID{1, 2}) {
@@ -55,13 +30,13 @@ func TestRequestedGroupGetsVotersWithoutAPlan(t *testing.T) {
 	if s.takeAssignments(false) != nil || len(s.takeAssignments(true)) != 1 {
 		t.Error("the assignment of a failed command is not repeated at exactly the next tick")
 	}
-	f.applyCommand(&command{Actions: assignments})
+	f.applyCommand(&catalogstate.Command{Actions: assignments})
 	a.updateAssignments()
-	if len(s.assignments) > 0 || s.isOutdated || !s.holdsFor(j.records.groups, f.copyRecords(&j.records).groups) {
+	if len(s.assignments) > 0 || s.isOutdated || !s.holdsFor(j.records.Groups, f.state.CopyRecords(&j.records).Groups) {
 		t.Errorf("after the assignment, the schedule is %+v, expected an empty one that still holds", *s)
 	}
 
-	f.requestManagedGroup(3, 3)
+	requestGroup(3, 3)
 	if a.updateAssignments(); len(s.assignments) > 0 || !s.isOutdated {
 		t.Errorf("after a request for too many voters, the schedule is %+v, expected an outdated one", *s)
 	}

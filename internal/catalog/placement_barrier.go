@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -52,8 +53,8 @@ const maxPinReads = 1024
 var errMembershipUnconfirmed = errors.New("a majority of the group's voters has yet to confirm its membership")
 
 // passPinBarrier reports whether record shows every manual change that was committed before call began.
-func (a *Agent) passPinBarrier(call *Call, record *GroupRecord) bool {
-	if a.registry.GetMinProtocolVersion() < protocol6Rules {
+func (a *Agent) passPinBarrier(call *Call, record *catalogstate.GroupRecord) bool {
+	if a.registry.GetMinProtocolVersion() < catalogstate.Protocol6Rules {
 		return true // no membership has PinnedAt
 	}
 	if call.pinBarrier == nil {
@@ -66,7 +67,7 @@ func (a *Agent) passPinBarrier(call *Call, record *GroupRecord) bool {
 		return true
 	}
 	call.Err = errMembershipUnconfirmed
-	call.query.Hosts = sortHosts(slices.Concat(call.query.Hosts, record.Voters)) // for their addresses
+	call.query.Hosts = catalogstate.SortHosts(slices.Concat(call.query.Hosts, record.Voters)) // for their addresses
 	if a.now >= b.sendAt {
 		b.sendAt = a.now + operatorRetryInterval.ToDuration(a.config.ElectionTimeout)
 		for _, host := range record.Voters {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -22,17 +23,17 @@ type formation struct {
 
 func (a *Agent) observeFormation() {
 	r, f := &a.placementJob.records, &a.placementJob.formation
-	f.hasStartingHost = slices.ContainsFunc(r.hosts, func(h HostRecord) bool {
-		return h.IsStarting && h.State == HostActive && h.DescribeForPlanner().Availability == placement.Live
+	f.hasStartingHost = slices.ContainsFunc(r.Hosts, func(h catalogstate.HostRecord) bool {
+		return h.IsStarting && h.State == catalogstate.HostActive && h.DescribeForPlanner().Availability == placement.Live
 	})
 	createdCount, namedAt := 0, map[wire.HostID]time.Duration{}
-	for _, record := range r.groups {
+	for _, record := range r.Groups {
 		switch record.State {
-		case GroupCreated:
+		case catalogstate.GroupCreated:
 			createdCount++
-		case GroupPending:
-			for _, host := range record.listFutureVoters() {
-				if state := findHost(r.hosts, host).State; state == "" || state == HostAwaited {
+		case catalogstate.GroupPending:
+			for _, host := range record.ListFutureVoters() {
+				if state := catalogstate.FindHost(r.Hosts, host).State; state == "" || state == catalogstate.HostAwaited {
 					namedAt[host] = a.now
 				}
 			}

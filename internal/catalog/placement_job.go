@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -12,10 +13,10 @@ import (
 // placementJob is the state with which the catalog's leader places replicas in one term. Each of its decisions is an
 // entry of the catalog's log, fenced by that term, before anybody acts on it.
 type placementJob struct {
-	state *State
+	state *catalogstate.State
 	term  uint64
 	// plan and schedule are empty unless isActive is set. The moves of plan are in schedule.
-	records  records
+	records  catalogstate.Records
 	plan     placement.Plan
 	schedule schedule
 	isActive bool
@@ -31,7 +32,7 @@ type placementJob struct {
 }
 
 type jobCommand struct {
-	command
+	catalogstate.Command
 	call        request.Request
 	environment Environment
 }
@@ -47,7 +48,7 @@ func (a *Agent) maintainPlacement() {
 		return
 	}
 	view := s.group.GetView()
-	stamp, _ := s.state.getProgress()
+	stamp, _ := s.state.GetProgress()
 	if !view.IsServing || stamp.Lineage != a.stored.Catalog.Lineage || a.hasUnannouncedCatalog() {
 		return
 	}
@@ -57,8 +58,8 @@ func (a *Agent) maintainPlacement() {
 	if !a.finishJobCommand() {
 		return
 	}
-	_, version := s.state.getProgress()
-	hasCatalogDelta := version != j.records.version && a.isDue(j.refreshAt)
+	_, version := s.state.GetProgress()
+	hasCatalogDelta := version != j.records.Version && a.isDue(j.refreshAt)
 	if hasCatalogDelta {
 		a.refreshRecords()
 	}
@@ -73,14 +74,14 @@ func (a *Agent) maintainPlacement() {
 		a.probeHosts()
 		a.notifyInitialVoters()
 	}
-	var actions []action
+	var actions []catalogstate.Action
 	if hasCatalogDelta || isTick || !j.monitor.hasSurveyed {
 		actions = a.listJobActions(isTick)
 	}
-	if j.records.version < j.commandVersion { // they would repeat the previous command
+	if j.records.Version < j.commandVersion { // they would repeat the previous command
 		actions = nil
 	}
-	changesHost := len(actions) > 0 && actions[0].Kind == actionSetAvailability
+	changesHost := len(actions) > 0 && actions[0].Kind == catalogstate.ActionSetAvailability
 	if j.monitor.hasSurveyed && !changesHost {
 		actions = append(actions, j.schedule.takeAssignments(isTick)...)
 	}
@@ -89,7 +90,7 @@ func (a *Agent) maintainPlacement() {
 
 // listJobActions requests the recorded moves, and returns the next decisions. A change of a host's availability
 // outdates the plan, so it goes first.
-func (a *Agent) listJobActions(isTick bool) []action {
+func (a *Agent) listJobActions(isTick bool) []catalogstate.Action {
 	a.requestMoves(isTick)
 	moveCounts := a.countMoves()
 	if actions := a.judgeHosts(moveCounts); len(actions) > 0 || !a.placementJob.monitor.hasSurveyed {
@@ -103,29 +104,29 @@ func (a *Agent) listJobActions(isTick bool) []action {
 }
 
 // listDecommissions returns the next step for each leaving host that no group needs any more.
-func (a *Agent) listDecommissions() (actions []action) {
+func (a *Agent) listDecommissions() (actions []catalogstate.Action) {
 	j := &a.placementJob
-	for i := range j.records.hosts {
-		host := &j.records.hosts[i]
-		needsHost := func(r *GroupRecord) bool { return r.needsHost(host.ID) }
-		if !host.IsLeaving || slices.ContainsFunc(j.records.groups, needsHost) {
+	for i := range j.records.Hosts {
+		host := &j.records.Hosts[i]
+		needsHost := func(r *catalogstate.GroupRecord) bool { return r.NeedsHost(host.ID) }
+		if !host.IsLeaving || slices.ContainsFunc(j.records.Groups, needsHost) {
 			continue
 		}
 		if !host.IsVacated || !slices.Contains(a.listCatalogHosts(), host.ID) {
-			actions = append(actions, action{Kind: actionDecommission, Host: host.ID, Since: j.records.version})
+			actions = append(actions, catalogstate.Action{Kind: catalogstate.ActionDecommission, Host: host.ID, Since: j.records.Version})
 		}
 	}
 	return actions
 }
 
-func (a *Agent) submitJobCommand(actions []action) {
+func (a *Agent) submitJobCommand(actions []catalogstate.Action) {
 	j := &a.placementJob
 	if len(actions) == 0 {
 		return
 	}
 	c := &jobCommand{environment: a.environment}
-	c.command = command{Host: a.self, Actions: actions[:min(len(actions), maxExchangeReplicas)]}
-	a.prepareProposal(&c.call, c.command)
+	c.Command = catalogstate.Command{Host: a.self, Actions: actions[:min(len(actions), catalogstate.MaxExchangeReplicas)]}
+	a.prepareProposal(&c.call, c.Command)
 	c.call.Fence = j.term
 	c.call.SetListener(c)
 	j.command = c
@@ -136,12 +137,12 @@ func (a *Agent) submitJobCommand(actions []action) {
 func (a *Agent) finishJobCommand() bool {
 	j := &a.placementJob
 	if j.command != nil && j.command.call.IsDone() {
-		if j.command.Actions[0].Kind == actionDecommission {
-			a.sendNotices(j.state.listHosts())
+		if j.command.Actions[0].Kind == catalogstate.ActionDecommission {
+			a.sendNotices(j.state.ListHosts())
 		}
 		a.notifyAssignedVoters(j.command.Actions)
 		j.command = nil
-		_, j.commandVersion = j.state.getProgress()
+		_, j.commandVersion = j.state.GetProgress()
 	}
 	return j.command == nil
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -88,7 +89,7 @@ func (a *Agent) collectAnswer(id wire.HostID) *monitoredHost {
 // probeHosts asks the hosts that a peer reports as silent, that have stopped polling, or that may have returned. All
 // hosts can be probed within a quarter of DeadHostTimeout, so that a mass failure is known before its first host is dead.
 func (a *Agent) probeHosts() {
-	hosts, timeout := a.placementJob.records.hosts, a.config.ElectionTimeout
+	hosts, timeout := a.placementJob.records.Hosts, a.config.ElectionTimeout
 	known := a.collectPresence(true)
 	budget := max(probesPerTick, int(2*time.Duration(len(hosts))*timeout/a.config.DeadHostTimeout))
 	reportDelay, absenceDelay := reportTimeouts*timeout, a.getPollInterval()+failoverTimeouts*timeout
@@ -109,7 +110,7 @@ func (a *Agent) probeHosts() {
 		isLive := record.Availability.IsReachable() && h.probeCount == 0
 		h.hasAnswered = h.hasAnswered || isPresent && isLive
 		missingTime := time.Duration(a.poller.missingTickCounts[record.ID]) * placementTickInterval.ToDuration(timeout)
-		isSuspected := !isLive || missingTime > absenceDelay || missingTime > reportDelay && known.Silent.hasHost(record.ID)
+		isSuspected := !isLive || missingTime > absenceDelay || missingTime > reportDelay && known.Silent.HasHost(record.ID)
 		switch {
 		case h.probeCount > 0 && h.probeCount <= silentProbeCount || a.isAlmostDead(record):
 			a.probeHost(record.ID, h)
@@ -124,8 +125,8 @@ func (a *Agent) probeHosts() {
 
 // countMissingHosts returns the number of reachable hosts that are not present, and counts this tick for each of them.
 func (a *Agent) countMissingHosts(known *presence) (count int) {
-	for i := range a.placementJob.records.hosts {
-		record := &a.placementJob.records.hosts[i]
+	for i := range a.placementJob.records.Hosts {
+		record := &a.placementJob.records.Hosts[i]
 		if known.isPresent(record.ID) || record.IsDecommissioned || !record.Availability.IsReachable() {
 			delete(a.poller.missingTickCounts, record.ID)
 		} else {
@@ -137,7 +138,7 @@ func (a *Agent) countMissingHosts(known *presence) (count int) {
 }
 
 // isAlmostDead reports whether the probes are due that must fail before a silent host is dead.
-func (a *Agent) isAlmostDead(record *HostRecord) bool {
+func (a *Agent) isAlmostDead(record *catalogstate.HostRecord) bool {
 	seen := a.availabilityObservations[record.ID]
 	probingTime := (silentProbeCount + 1) * placementTickInterval.ToDuration(a.config.ElectionTimeout)
 	return record.Availability == placement.Silent && seen.version == record.AvailabilityVersion &&
@@ -158,11 +159,11 @@ func (a *Agent) probeHost(id wire.HostID, h *monitoredHost) {
 }
 
 // judgeHosts returns the changes of the hosts' availabilities.
-func (a *Agent) judgeHosts(counts moveCounts) (actions []action) {
+func (a *Agent) judgeHosts(counts moveCounts) (actions []catalogstate.Action) {
 	j := &a.placementJob
 	isSurveyed := true
-	for i := range j.records.hosts {
-		record := &j.records.hosts[i]
+	for i := range j.records.Hosts {
+		record := &j.records.Hosts[i]
 		if record.IsDecommissioned {
 			continue
 		}
@@ -172,8 +173,8 @@ func (a *Agent) judgeHosts(counts moveCounts) (actions []action) {
 		}
 		isSurveyed = isSurveyed && (h.hasAnswered || h.probeCount == 0 || record.Availability != placement.Live)
 		if availability := a.judgeHost(record, h, counts.cancellations[record.ID]); availability != record.Availability {
-			actions = append(actions, action{
-				Kind: actionSetAvailability, Host: record.ID, Availability: availability, Since: j.records.version,
+			actions = append(actions, catalogstate.Action{
+				Kind: catalogstate.ActionSetAvailability, Host: record.ID, Availability: availability, Since: j.records.Version,
 			})
 		}
 	}
@@ -186,7 +187,7 @@ func (a *Agent) judgeHosts(counts moveCounts) (actions []action) {
 	return actions
 }
 
-func (a *Agent) judgeHost(record *HostRecord, h *monitoredHost, cancellationCount int) placement.Availability {
+func (a *Agent) judgeHost(record *catalogstate.HostRecord, h *monitoredHost, cancellationCount int) placement.Availability {
 	j, age := &a.placementJob, a.observeAvailability(record, h)
 	stallTimeout := max(a.config.DeadHostTimeout, minStallTimeouts*a.config.ElectionTimeout)
 	switch isSilent := j.monitor.isSilent(record.ID); {
@@ -210,7 +211,7 @@ var availabilityMessages = map[placement.Availability]string{
 
 // observeAvailability returns for how long the host has had its availability. A mass failure restarts that time, so
 // that the last hosts of a zone get the whole timeout when the others return.
-func (a *Agent) observeAvailability(record *HostRecord, h *monitoredHost) time.Duration {
+func (a *Agent) observeAvailability(record *catalogstate.HostRecord, h *monitoredHost) time.Duration {
 	if record.Availability == placement.Live {
 		delete(a.availabilityObservations, record.ID)
 		return 0

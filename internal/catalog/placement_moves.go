@@ -1,10 +1,10 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -30,7 +30,7 @@ const (
 
 // sentMove is a move that the job has requested since firstSentAt.
 type sentMove struct {
-	RecordedMove
+	catalogstate.RecordedMove
 	firstSentAt time.Duration
 }
 
@@ -47,7 +47,7 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 	previous := j.sentMoves
 	j.sentMoves = map[wire.GroupID]sentMove{}
 	messages := map[wire.HostID]*message{}
-	for _, record := range j.records.groups {
+	for _, record := range j.records.Groups {
 		if record.Move == nil {
 			continue
 		}
@@ -55,19 +55,19 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 		isNew := sent.RecordedMove != *record.Move
 		if isNew {
 			sent = sentMove{RecordedMove: *record.Move, firstSentAt: a.now}
-			if sent.Reason == placement.ReasonCancel && findHost(j.records.hosts, sent.Remove).Availability == placement.Stalled {
+			if sent.Reason == placement.ReasonCancel && catalogstate.FindHost(j.records.Hosts, sent.Remove).Availability == placement.Stalled {
 				j.cancellationCounts[record.ID] = min(j.cancellationCounts[record.ID]+1, maxStallCount)
 			}
 		}
 		j.sentMoves[record.ID] = sent
-		if record.isMoveWaiting() && (isNew || shouldRepeat) {
+		if record.IsMoveWaiting() && (isNew || shouldRepeat) {
 			a.addMoveRequest(messages, record)
 		}
 	}
 	for id, sent := range previous {
 		if j.sentMoves[id] != sent && sent.Add != 0 {
 			j.monitor.getHost(sent.Add).progressAt = a.now
-			if record := findGroup(j.records.groups, id); record == nil || slices.Contains(record.Voters, sent.Add) {
+			if record := catalogstate.FindGroup(j.records.Groups, id); record == nil || slices.Contains(record.Voters, sent.Add) {
 				delete(j.cancellationCounts, id)
 			}
 		}
@@ -75,16 +75,7 @@ func (a *Agent) requestMoves(shouldRepeat bool) {
 	a.sendToHosts(messages)
 }
 
-// findHost returns the record of id among records, which ascend, or the zero value.
-func findHost(records []HostRecord, id wire.HostID) HostRecord {
-	i, exists := slices.BinarySearchFunc(records, id, func(r HostRecord, id wire.HostID) int { return cmp.Compare(r.ID, id) })
-	if !exists {
-		return HostRecord{}
-	}
-	return records[i]
-}
-
-func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *GroupRecord) {
+func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *catalogstate.GroupRecord) {
 	for _, host := range record.Voters {
 		if messages[host] == nil {
 			messages[host] = &message{}
@@ -94,13 +85,13 @@ func (a *Agent) addMoveRequest(messages map[wire.HostID]*message, record *GroupR
 	}
 }
 
-func (a *Agent) isMoveOverdue(record *GroupRecord) bool {
+func (a *Agent) isMoveOverdue(record *catalogstate.GroupRecord) bool {
 	waitingTime := a.now - a.placementJob.sentMoves[record.ID].firstSentAt
-	return record.isMoveWaiting() && waitingTime >= moveStartTimeouts*a.config.ElectionTimeout
+	return record.IsMoveWaiting() && waitingTime >= moveStartTimeouts*a.config.ElectionTimeout
 }
 
 // canCommit reports whether a majority of the group's voters answers, and no move of the group is overdue.
-func (a *Agent) canCommit(record *GroupRecord) bool {
+func (a *Agent) canCommit(record *catalogstate.GroupRecord) bool {
 	answering := slices.DeleteFunc(slices.Clone(record.Voters), a.placementJob.monitor.isSilent)
 	return len(answering) > len(record.Voters)/2 && !a.isMoveOverdue(record)
 }
@@ -110,12 +101,12 @@ func (a *Agent) canCommit(record *GroupRecord) bool {
 func (a *Agent) listTransfers() (transfers []placement.Transfer) {
 	j := &a.placementJob
 	plannedMoves := j.schedule.collectMovesByGroup()
-	for _, record := range j.records.groups {
+	for _, record := range j.records.Groups {
 		moves := plannedMoves[record.ID]
 		if record.Move != nil && (len(moves) == 0 || moves[0] != record.Move.Move) {
 			moves = slices.Insert(moves, 0, record.Move.Move)
 		}
-		if len(moves) > 0 && (record.Move != nil || record.allowsMove(moves[0])) && a.canCommit(record) {
+		if len(moves) > 0 && (record.Move != nil || record.AllowsMove(moves[0])) && a.canCommit(record) {
 			transfers = append(transfers, placement.Transfer{
 				Voters: record.Voters, Moves: moves, IsInProgress: record.Move != nil, HasBegun: j.schedule.begunGroups[record.ID],
 			})
@@ -130,8 +121,8 @@ func (a *Agent) countMoves() moveCounts {
 	counts := moveCounts{incoming: map[wire.HostID]int{}, outgoing: map[wire.HostID]int{}}
 	counts.cancellations = map[wire.HostID]int{}
 	for id, sent := range j.sentMoves {
-		record := j.records.getGroup(id)
-		if a.canCommit(record) && !record.hasOutgoingVoters() {
+		record := j.records.GetGroup(id)
+		if a.canCommit(record) && !record.HasOutgoingVoters() {
 			counts.cancellations[sent.Add] = max(counts.cancellations[sent.Add], j.cancellationCounts[id])
 			counts.incoming[sent.Add]++
 			counts.outgoing[sent.Remove]++
@@ -141,7 +132,7 @@ func (a *Agent) countMoves() moveCounts {
 }
 
 // selectMoves returns the planned moves that can begin now: the first of each group, within the bounds of its hosts.
-func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
+func (a *Agent) selectMoves(counts moveCounts) (actions []catalogstate.Action) {
 	j := &a.placementJob
 	if len(j.schedule.moves) == 0 {
 		return nil
@@ -149,7 +140,7 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 	isIncomplete, isDeferred := a.isClusterForming(), j.plan.FindDeferredGroups(a.listTransfers())
 	isConsidered := map[wire.GroupID]bool{}
 	for _, move := range j.schedule.moves {
-		if len(actions) == maxExchangeReplicas {
+		if len(actions) == catalogstate.MaxExchangeReplicas {
 			break
 		}
 		isFirst := !isConsidered[move.Group]
@@ -157,14 +148,14 @@ func (a *Agent) selectMoves(counts moveCounts) (actions []action) {
 		if !isFirst || move.Reason.IsOptional() && (isIncomplete || isDeferred[move.Group]) || !a.hasCapacityFor(move, counts) {
 			continue
 		}
-		record := j.records.getGroup(move.Group)
-		isSuperseding := !record.isMoveWaiting() || a.isMoveOverdue(record) && record.Move.Move != move
-		if record.allowsMove(move) && isSuperseding {
+		record := j.records.GetGroup(move.Group)
+		isSuperseding := !record.IsMoveWaiting() || a.isMoveOverdue(record) && record.Move.Move != move
+		if record.AllowsMove(move) && isSuperseding {
 			counts.incoming[move.Add]++
 			counts.outgoing[move.Remove]++
 			j.schedule.begunGroups[move.Group] = move.Reason.IsOptional()
 			j.schedule.hasBegun = j.schedule.hasBegun || move.Reason.IsOptional()
-			actions = append(actions, action{Kind: actionMove, Group: move.Group, Move: move, Since: j.records.version})
+			actions = append(actions, catalogstate.Action{Kind: catalogstate.ActionMove, Group: move.Group, Move: move, Since: j.records.Version})
 		}
 	}
 	return actions
@@ -176,14 +167,14 @@ func (a *Agent) hasCapacityFor(move placement.Move, counts moveCounts) bool {
 		limit /= regroupLimitDivisor
 	}
 	// A starting host has not reported its disk space, which the plan takes for unlimited.
-	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit && !findHost(a.placementJob.records.hosts, move.Add).IsStarting
+	canAdd := move.Add == 0 || counts.incoming[move.Add] < limit && !catalogstate.FindHost(a.placementJob.records.Hosts, move.Add).IsStarting
 	isFree := move.Remove == 0 || move.Reason == placement.ReasonCancel || a.placementJob.monitor.isSilent(move.Remove)
 	return canAdd && (isFree || counts.outgoing[move.Remove] < sourceLimitFactor*limit)
 }
 
 // handleMoveRequests begins the moves of the groups that this host leads. A request may be a late duplicate, so the
 // change names the membership for which it was planned.
-func (a *Agent) handleMoveRequests(moves []RecordedMove) {
+func (a *Agent) handleMoveRequests(moves []catalogstate.RecordedMove) {
 	for _, move := range moves {
 		r := a.replicas.byID[move.Group]
 		if r == nil || r.summary.Group == nil {
@@ -209,7 +200,7 @@ func buildChange(move placement.Move) wire.MembershipChange {
 // keepsSilentVoter reports whether change removes a voter that works, and keeps one that does not. The group's leader
 // knows that seconds before the catalog's, which then plans another move.
 func (a *Agent) keepsSilentVoter(view *task.View, change wire.MembershipChange) bool {
-	voters := describeMembership(view.Membership, false).Voters
+	voters := catalogstate.DescribeMembership(view.Membership, false).Voters
 	var silent []wire.HostID
 	for i := range view.Progress {
 		host, contactAt := view.Progress[i].Host, view.Progress[i].GetContactTime()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -27,7 +28,7 @@ type schedule struct {
 	// its value at the last command.
 	assignedVersion, takenVersion uint64
 	// assignments chooses the initial voters of pending groups, and moves holds the unfinished moves of the others.
-	assignments []action
+	assignments []catalogstate.Action
 	moves       []placement.Move
 	moveLimit   int
 	execution
@@ -52,12 +53,12 @@ type execution struct {
 func (a *Agent) refreshRecords() {
 	j := &a.placementJob
 	previous := j.records
-	j.records = j.state.copyRecords(&previous)
-	j.refreshAt = a.now + time.Duration(len(j.records.groups))*refreshDelayPerGroup
+	j.records = j.state.CopyRecords(&previous)
+	j.refreshAt = a.now + time.Duration(len(j.records.Groups))*refreshDelayPerGroup
 	a.observeFormation()
-	j.isActive = j.records.needPlacement()
+	j.isActive = j.records.NeedPlacement()
 	if !j.isActive {
-		j.refreshAt = a.now + time.Duration(len(j.records.groups))*inactiveRefreshDelayPerGroup
+		j.refreshAt = a.now + time.Duration(len(j.records.Groups))*inactiveRefreshDelayPerGroup
 		j.plan, j.schedule = placement.Plan{}, schedule{}
 		j.monitor = hostMonitor{}
 		j.tickAt = 0
@@ -65,17 +66,17 @@ func (a *Agent) refreshRecords() {
 	}
 	s := &j.schedule
 	hasMoves := len(s.moves) > 0
-	isSameHost := func(x, y HostRecord) bool {
+	isSameHost := func(x, y catalogstate.HostRecord) bool {
 		return x.DescribeForPlanner() == y.DescribeForPlanner() && x.Condition == y.Condition ||
-			!hasMoves && x.isSameExceptForSizes(&y)
+			!hasMoves && x.IsSameExceptForSizes(&y)
 	}
-	s.isOutdated = s.isOutdated || s.version == 0 || !slices.EqualFunc(previous.hosts, j.records.hosts, isSameHost) ||
-		!s.holdsFor(previous.groups, j.records.groups)
-	s.dropFinishedMoves(j.records.groups)
+	s.isOutdated = s.isOutdated || s.version == 0 || !slices.EqualFunc(previous.Hosts, j.records.Hosts, isSameHost) ||
+		!s.holdsFor(previous.Groups, j.records.Groups)
+	s.dropFinishedMoves(j.records.Groups)
 }
 
 // holdsFor reports whether the plan has foreseen the changes from the records previous to current.
-func (s *schedule) holdsFor(previous, current []*GroupRecord) bool {
+func (s *schedule) holdsFor(previous, current []*catalogstate.GroupRecord) bool {
 	for _, record := range current {
 		switch {
 		case len(previous) > 0 && previous[0] == record:
@@ -85,49 +86,23 @@ func (s *schedule) holdsFor(previous, current []*GroupRecord) bool {
 				return false
 			}
 			previous = previous[1:]
-		case !record.isLeftToAssigner():
+		case !record.IsLeftToAssigner():
 			return false
 		}
 	}
 	return len(previous) == 0
 }
 
-func (r *HostRecord) isSameExceptForSizes(other *HostRecord) bool {
-	host, otherHost := r.DescribeForPlanner(), other.DescribeForPlanner()
-	host.SpareBytes = otherHost.SpareBytes
-	return host == otherHost && slices.Equal(r.getCondition().Halted, other.getCondition().Halted)
-}
-
 // isPlannedChange reports whether a plan that was made for previous still holds for current.
-func isPlannedChange(previous, current *GroupRecord) bool {
+func isPlannedChange(previous, current *catalogstate.GroupRecord) bool {
 	if previous.ID != current.ID || previous.PlacementVersion != current.PlacementVersion ||
 		previous.VoterCount != current.VoterCount || !slices.Equal(previous.NonVoters, current.NonVoters) {
 		return false
 	}
 	isNewMove := current.Move != nil && (previous.Move == nil || *previous.Move != *current.Move)
-	isAssignment := previous.needsVoters() && current.State != GroupDestroyed &&
+	isAssignment := previous.NeedsVoters() && current.State != catalogstate.GroupDestroyed &&
 		current.RequestID == previous.RequestID && current.Generation == previous.Generation+1
-	return isNewMove || isAssignment || slices.Equal(previous.listFutureVoters(), current.listFutureVoters())
-}
-
-// listFutureVoters returns, in ascending order, the voters that the group has once its changes have finished.
-func (r *GroupRecord) listFutureVoters() []wire.HostID {
-	if r.State == GroupPending {
-		if r.RequestedVoters == nil && len(r.Enrollments) > 0 {
-			return r.Enrollments[0].Voters
-		}
-		return r.RequestedVoters
-	}
-	voters, learners := slices.Clone(r.Voters), r.Learners
-	if r.Move != nil {
-		learners = append(slices.Clip(learners), wire.Learner{Host: r.Move.Add, Replaces: r.Move.Remove})
-	}
-	for _, learner := range learners {
-		voters = slices.DeleteFunc(append(voters, learner.Host), func(host wire.HostID) bool {
-			return host == learner.Replaces || host == 0
-		})
-	}
-	return sortHosts(voters)
+	return isNewMove || isAssignment || slices.Equal(previous.ListFutureVoters(), current.ListFutureVoters())
 }
 
 // maintainPlan plans again if that is due, and reports whether it has.
@@ -137,38 +112,38 @@ func (a *Agent) maintainPlan() bool {
 	if s.isOutdated {
 		dueAt = s.planAt
 	}
-	if s.version == j.records.version || !a.isDue(dueAt) {
+	if s.version == j.records.Version || !a.isDue(dueAt) {
 		return false
 	}
-	if _, version := j.state.getProgress(); version != j.records.version { // the plan must count what has been assigned since
+	if _, version := j.state.GetProgress(); version != j.records.Version { // the plan must count what has been assigned since
 		if a.refreshRecords(); !j.isActive {
 			return false
 		}
 	}
-	view := BuildView(j.records.hosts, j.records.groups)
-	continued := s.carryOverMoves(view, j.records.groups, a.isClusterForming())
+	view := catalogstate.BuildView(j.records.Hosts, j.records.Groups)
+	continued := s.carryOverMoves(view, j.records.Groups, a.isClusterForming())
 	j.plan = placement.MakePlan(view)
-	delay := time.Duration(len(j.records.groups)) * planDelayPerGroup
+	delay := time.Duration(len(j.records.Groups)) * planDelayPerGroup
 	*s = schedule{
-		version: j.records.version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
+		version: j.records.Version, moveLimit: GetMoveLimit(slices.Max(append(slices.Clip(j.plan.ReplicaCounts), 0))),
 		planAt: a.now + delay, reviewAt: a.now + reviewDelayFactor*delay, removals: map[wire.GroupID]bool{},
-		execution: continued, assignedVersion: j.records.version,
+		execution: continued, assignedVersion: j.records.Version,
 	}
-	for _, record := range j.records.groups {
+	for _, record := range j.records.Groups {
 		if record.Move != nil && record.Move.Add == 0 {
 			s.removals[record.ID] = true
 		}
 	}
 	initialVoters := map[wire.GroupID][]wire.HostID{}
 	for _, move := range j.plan.Moves {
-		record := j.records.getGroup(move.Group)
-		if record.State != GroupPending {
+		record := j.records.GetGroup(move.Group)
+		if record.State != catalogstate.GroupPending {
 			s.moves = append(s.moves, move)
 		} else if move.Reason == placement.ReasonVoterCount {
 			// A group is created only if it can have all its voters.
 			initialVoters[move.Group] = append(initialVoters[move.Group], move.Add)
 			if len(initialVoters[move.Group]) == record.VoterCount {
-				s.addAssignment(record, sortHosts(initialVoters[move.Group]))
+				s.addAssignment(record, catalogstate.SortHosts(initialVoters[move.Group]))
 			}
 		}
 	}
@@ -186,28 +161,28 @@ func (s *schedule) collectMovesByGroup() map[wire.GroupID][]placement.Move {
 
 // carryOverMoves sets FinalVoters in view, and returns the next schedule's part that continues this one. The groups that
 // have not begun to move are planned anew if the usable hosts have changed, or if isForming is set.
-func (s *schedule) carryOverMoves(view *placement.View, groups []*GroupRecord, isForming bool) execution {
+func (s *schedule) carryOverMoves(view *placement.View, groups []*catalogstate.GroupRecord, isForming bool) execution {
 	next := execution{usableHosts: view.ListUsableHosts(), begunGroups: map[wire.GroupID]bool{}}
 	next.hasBegun = s.hasBegun && len(s.moves) > 0 && !isForming && slices.Equal(s.usableHosts, next.usableHosts)
 	moves := s.collectMovesByGroup()
 	for i := range view.Groups {
 		if g := &view.Groups[i]; len(moves[g.ID]) > 0 && (next.hasBegun || s.begunGroups[g.ID]) {
-			g.FinalVoters = placement.ComputeFinalVoters(findGroup(groups, g.ID).listFutureVoters(), moves[g.ID])
+			g.FinalVoters = placement.ComputeFinalVoters(catalogstate.FindGroup(groups, g.ID).ListFutureVoters(), moves[g.ID])
 			next.begunGroups[g.ID] = s.begunGroups[g.ID]
 		}
 	}
 	return next
 }
 
-func (s *schedule) dropFinishedMoves(groups []*GroupRecord) {
+func (s *schedule) dropFinishedMoves(groups []*catalogstate.GroupRecord) {
 	isWaiting := map[wire.GroupID]bool{}
 	s.moves = slices.DeleteFunc(s.moves, func(move placement.Move) bool {
 		if isWaiting[move.Group] {
 			return false
 		}
-		record := findGroup(groups, move.Group)
+		record := catalogstate.FindGroup(groups, move.Group)
 		isFinished := record == nil ||
-			(move.Add == 0 || slices.Contains(record.Voters, move.Add)) && !record.hasHost(move.Remove)
+			(move.Add == 0 || slices.Contains(record.Voters, move.Add)) && !record.HasHost(move.Remove)
 		isWaiting[move.Group] = !isFinished
 		return isFinished
 	})

@@ -4,20 +4,21 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func TestOnlyUnplannedChangesOutdateThePlan(t *testing.T) {
 	ids := func(ids ...wire.HostID) []wire.HostID { return ids }
-	managed := GroupPlacement{VoterCount: 3}
-	moving := GroupPlacement{VoterCount: 3, Move: &RecordedMove{Move: placement.Move{Add: 4, Remove: 3}}}
-	withLearner := Members{Voters: ids(1, 2, 3), Learners: []wire.Learner{{Host: 4, Replaces: 3}}}
-	created := GroupRecord{Members: Members{Voters: ids(1, 2, 3)}, GroupPlacement: managed}
-	moved := GroupRecord{Members: Members{Voters: ids(1, 2, 4)}, GroupPlacement: managed}
-	life := []GroupRecord{
-		{State: GroupPending, Generation: 1, GroupPlacement: managed},
-		{State: GroupPending, Generation: 2, GroupPlacement: managed, RequestedVoters: ids(1, 2, 3)},
+	managed := catalogstate.GroupPlacement{VoterCount: 3}
+	moving := catalogstate.GroupPlacement{VoterCount: 3, Move: &catalogstate.RecordedMove{Move: placement.Move{Add: 4, Remove: 3}}}
+	withLearner := catalogstate.Members{Voters: ids(1, 2, 3), Learners: []wire.Learner{{Host: 4, Replaces: 3}}}
+	created := catalogstate.GroupRecord{Members: catalogstate.Members{Voters: ids(1, 2, 3)}, GroupPlacement: managed}
+	moved := catalogstate.GroupRecord{Members: catalogstate.Members{Voters: ids(1, 2, 4)}, GroupPlacement: managed}
+	life := []catalogstate.GroupRecord{
+		{State: catalogstate.GroupPending, Generation: 1, GroupPlacement: managed},
+		{State: catalogstate.GroupPending, Generation: 2, GroupPlacement: managed, RequestedVoters: ids(1, 2, 3)},
 		created,
 		{Members: created.Members, GroupPlacement: moving},
 		{Members: withLearner, GroupPlacement: moving},
@@ -29,12 +30,12 @@ func TestOnlyUnplannedChangesOutdateThePlan(t *testing.T) {
 			t.Errorf("step %d, to %+v, outdates the plan", i, life[i])
 		}
 	}
-	for name, change := range map[string][2]GroupRecord{
+	for name, change := range map[string][2]catalogstate.GroupRecord{
 		"manual replacement": {created, moved},
 		"manual learner":     {created, {Members: withLearner, GroupPlacement: managed}},
 		"abandoned move":     {life[4], created},
-		"voter count":        {created, {Members: created.Members, GroupPlacement: GroupPlacement{VoterCount: 5}}},
-		"destruction":        {created, {State: GroupDestroyed}},
+		"voter count":        {created, {Members: created.Members, GroupPlacement: catalogstate.GroupPlacement{VoterCount: 5}}},
+		"destruction":        {created, {State: catalogstate.GroupDestroyed}},
 	} {
 		if isPlannedChange(&change[0], &change[1]) {
 			t.Errorf("%s: the plan still holds", name)
@@ -58,11 +59,11 @@ func TestANewPlanContinuesTheMovesThatHaveBegun(t *testing.T) {
 		for _, id := range hosts {
 			view.Hosts = append(view.Hosts, placement.Host{ID: id, AcceptsReplicas: true})
 		}
-		var records []*GroupRecord
+		var records []*catalogstate.GroupRecord
 		for i, reason := range []placement.Reason{placement.ReasonBalance, placement.ReasonRegroup, placement.ReasonRepair} {
 			id := wire.GroupID(i + 1)
 			s.moves = append(s.moves, placement.Move{Group: id, Add: 4, Remove: 3, Reason: reason})
-			records = append(records, &GroupRecord{ID: id, State: GroupCreated, Members: Members{Voters: voters}})
+			records = append(records, &catalogstate.GroupRecord{ID: id, State: catalogstate.GroupCreated, Members: catalogstate.Members{Voters: voters}})
 			view.Groups = append(view.Groups, placement.Group{ID: id})
 		}
 		s.carryOverMoves(view, records, c.isForming)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,17 +20,14 @@ var errPlacementUnknown = fmt.Errorf("%w and the catalog does not answer, so the
 	"start the catalog's hosts, or run `termraft catalog rebuild` (Host.RebuildCatalog)",
 	wire.ErrUpgradeNotFinalized)
 
-// isPlaced reports whether the placement job may change the group's members even if no host is leaving.
-func (r *GroupRecord) isPlaced() bool { return r.VoterCount > 0 || r.Target != nil || r.Move != nil }
-
 // CheckManualChange begins a call that succeeds once Registry.IsProtocol6Finalized holds, or if group id needs no pin.
 // It fails if the catalog has not answered within one election timeout.
 func (a *Agent) CheckManualChange(id wire.GroupID) *Call {
 	var deadline time.Duration
-	call := a.startGroupCall(id, func(call *Call, record *GroupRecord) {
+	call := a.startGroupCall(id, func(call *Call, record *catalogstate.GroupRecord) {
 		switch {
-		case a.registry.GetMinProtocolVersion() >= protocol6Rules:
-		case record.isPlaced():
+		case a.registry.GetMinProtocolVersion() >= catalogstate.Protocol6Rules:
+		case record.IsPlaced():
 			call.finish(errPlacedGroup)
 		default:
 			call.finish(nil)
@@ -40,7 +38,7 @@ func (a *Agent) CheckManualChange(id wire.GroupID) *Call {
 		switch {
 		case a.registry.IsProtocol6Finalized():
 			call.finish(nil)
-		case a.registry.GetMinProtocolVersion() >= protocol6Rules: // the write of the finalization is in progress
+		case a.registry.GetMinProtocolVersion() >= catalogstate.Protocol6Rules: // the write of the finalization is in progress
 			a.scheduleStep(localPollInterval.ToDuration(a.config.ElectionTimeout))
 		case a.isDue(deadline):
 			call.finish(errPlacementUnknown)

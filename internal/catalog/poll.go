@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -15,8 +16,8 @@ import (
 // presence is what a host and the hosts that poll it know about running hosts.
 type presence struct {
 	// Heard holds the hosts that poll, and Silent those that a peer cannot reach or whose disks fail.
-	Heard  hostSet `json:"heard,omitempty"`
-	Silent hostSet `json:"silent,omitempty"`
+	Heard  catalogstate.HostSet `json:"heard,omitempty"`
+	Silent catalogstate.HostSet `json:"silent,omitempty"`
 	// IsForLeader says that the receiver must not pass the presence on. Members that take turns at leading would
 	// otherwise keep reporting a dead host to each other.
 	IsForLeader bool `json:"for_leader,omitempty"`
@@ -27,7 +28,7 @@ func (p *presence) isEqualTo(other *presence) bool {
 }
 
 func (p *presence) isPresent(host wire.HostID) bool {
-	return p.Heard.hasHost(host) && !p.Silent.hasHost(host)
+	return p.Heard.HasHost(host) && !p.Silent.HasHost(host)
 }
 
 type receivedPresence struct {
@@ -113,7 +114,7 @@ func (a *Agent) collectPresence(isLeader bool) *presence {
 	if a.host.HasDiskFault {
 		silentPeers = append(silentPeers, a.self)
 	}
-	heard, silent := []hostRange{{a.self, a.self}}, []hostRange(newHostSet(silentPeers))
+	heard, silent := []catalogstate.HostRange{{a.self, a.self}}, []catalogstate.HostRange(catalogstate.NewHostSet(silentPeers))
 	for host, received := range a.poller.received {
 		if a.now > received.receivedAt+presencePollCount*a.getPollInterval() {
 			delete(a.poller.received, host)
@@ -122,7 +123,7 @@ func (a *Agent) collectPresence(isLeader bool) *presence {
 			silent = append(silent, received.Silent...)
 		}
 	}
-	return &presence{Heard: mergeRanges(heard), Silent: mergeRanges(silent)}
+	return &presence{Heard: catalogstate.MergeRanges(heard), Silent: catalogstate.MergeRanges(silent)}
 }
 
 func (a *Agent) recordUnreachablePeer(host wire.HostID) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -14,7 +15,7 @@ const minRedundantVoterCount = 3
 // about to add this host or another one.
 func (a *Agent) IsAwaitedByCatalog() bool {
 	known, record := &a.stored.Catalog, a.client.hosts[a.self]
-	if !needsReconstruction(known.Lineage) || len(known.Voters) >= minRedundantVoterCount || slices.Contains(known.Voters, a.self) {
+	if !catalogstate.NeedsReconstruction(known.Lineage) || len(known.Voters) >= minRedundantVoterCount || slices.Contains(known.Voters, a.self) {
 		return false
 	}
 	isVoter := func(r *replica) bool { return r.summary.IsCommittedVoter && !r.summary.IsRemoved }
@@ -27,7 +28,7 @@ func (a *Agent) IsAwaitedByCatalog() bool {
 // of this host. The registration follows the first answer, so a new host needs two exchanges.
 func (a *Agent) SynchronizeRegistration() *Call {
 	hasAnswer := false
-	return a.startCall(&Call{isRoutine: true, handleAnswer: func(call *Call, _ *answer) {
+	return a.startCall(&Call{isRoutine: true, handleAnswer: func(call *Call, _ *catalogstate.Answer) {
 		// A directory that is still new after an answer registers only once the fill has ended.
 		if _, isRegistered := a.client.hosts[a.self]; isRegistered || a.client.registeredRevision != 0 || a.stored.IsNew {
 			call.finish(nil)
@@ -46,5 +47,5 @@ func (a *Agent) IsWaitingToJoin(id wire.GroupID) bool {
 		return false
 	}
 	facts := a.collectFacts(r)
-	return facts.isWaitingToJoin() && !facts.record.needsHost(a.self) && len(facts.listCreationVoters()) == 0
+	return facts.isWaitingToJoin() && !facts.record.NeedsHost(a.self) && len(facts.listCreationVoters()) == 0
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -42,11 +43,11 @@ func (a *Agent) RebuildFinalizedCatalog(lostHosts ...wire.HostID) *Call {
 }
 
 func (a *Agent) rebuildCatalog(lostHosts []wire.HostID, finalizesUpgrade bool) *Call {
-	lostHosts = sortHosts(slices.Clone(lostHosts))
+	lostHosts = catalogstate.SortHosts(slices.Clone(lostHosts))
 	r := rebuildCall{inventory: inventory{lostHosts: lostHosts, isForRebuild: true}, lineage: a.stored.Catalog.Lineage}
 	return a.startCall(&Call{
 		rebuild: &r,
-		handleAnswer: func(call *Call, _ *answer) {
+		handleAnswer: func(call *Call, _ *catalogstate.Answer) {
 			if r.bootstrapHost == 0 {
 				call.finish(describeMajority(a.stored.Catalog.Voters))
 			}
@@ -96,7 +97,7 @@ func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall, finalizesUpgrade
 	if !a.hasWaitedSince(r.inventory.survey.startedAt, rebuildDelayTimeouts) || err != nil {
 		return
 	}
-	knownHosts := a.stored.KnownHosts.listHosts()
+	knownHosts := a.stored.KnownHosts.ListHosts()
 	if i := slices.IndexFunc(r.inventory.lostHosts, func(id wire.HostID) bool { return !slices.Contains(knownHosts, id) }); i >= 0 {
 		call.finish(fmt.Errorf("%w: no host knows host %d", request.ErrInvalidChange, r.inventory.lostHosts[i]))
 		return
@@ -105,7 +106,7 @@ func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall, finalizesUpgrade
 		call.finish(describeMajority(a.stored.Catalog.Voters))
 		return
 	}
-	isCurrent := func(host wire.HostID) bool { return a.getContact(host).answer.Rules >= currentRules }
+	isCurrent := func(host wire.HostID) bool { return a.getContact(host).answer.Rules >= catalogstate.CurrentRules }
 	if outdated := slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), isCurrent); finalizesUpgrade && len(outdated) > 0 {
 		call.finish(fmt.Errorf("%w: hosts %v run the previous release; upgrade them, or rebuild without finalizing",
 			request.ErrInvalidChange, outdated))
@@ -136,7 +137,7 @@ func (a *Agent) announceRebuilds(answer *inventoryAnswer, caller wire.HostID) {
 		if r := call.rebuild; r != nil && !call.isDone {
 			answer.IsRebuilding = true
 			answer.BootstrapHost = max(answer.BootstrapHost, r.bootstrapHost)
-			r.otherCallers = sortHosts(append(r.otherCallers, caller))
+			r.otherCallers = catalogstate.SortHosts(append(r.otherCallers, caller))
 		}
 	}
 }

@@ -3,10 +3,9 @@ package catalog
 import (
 	"bytes"
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -43,8 +42,8 @@ type bootstrapHost struct {
 	// replacedLineage is that of the host's log of the catalog when it saved its copy.
 	replacedLineage uint64
 	// imports holds what state, that of the new replica, still lacks. proposal is the last command, or nil.
-	state    *State
-	imports  []*recordImport
+	state    *catalogstate.State
+	imports  []*catalogstate.RecordImport
 	proposal *request.Request
 	// hasUnlistedGroups is that of the saved copy, or says that there is none.
 	hasUnlistedGroups bool
@@ -58,7 +57,7 @@ func (w stepWaker) HandleDone() { w.environment.Wake() }
 
 // findCatalogCopy returns this host's newest copy of the catalog, if it has a usable one: its replica's state, or else
 // nil for the saved copy.
-func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *State) {
+func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *catalogstate.State) {
 	if saved := a.stored.SavedCatalog; saved != nil {
 		version = saved.Version
 	}
@@ -71,7 +70,7 @@ func (a *Agent) findCatalogCopy() (version wire.CatalogStamp, state *State) {
 // getRunningCopy returns the version of this host's replica of the catalog, or zero if its state is unusable.
 func (a *Agent) getRunningCopy() wire.CatalogStamp {
 	if a.isCatalogReplicaWorking() {
-		if stamp, version := a.server.state.getProgress(); stamp.Lineage != 0 && stamp.Lineage == a.stored.Catalog.Lineage {
+		if stamp, version := a.server.state.GetProgress(); stamp.Lineage != 0 && stamp.Lineage == a.stored.Catalog.Lineage {
 			return wire.CatalogStamp{Lineage: stamp.Lineage, Epoch: version}
 		}
 	}
@@ -158,93 +157,27 @@ func (a *Agent) fillRebuiltCatalog() {
 	}
 	if f.state != s.state || f.proposal.GetResult().Err != nil {
 		f.state = s.state
-		f.imports, f.hasUnlistedGroups = a.stored.SavedCatalog.listImports(f.request.LostHosts)
+		f.imports, f.hasUnlistedGroups = catalogstate.ListImports(a.stored.SavedCatalog.Snapshot, f.request.LostHosts)
 	}
-	c := command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, versioning: a.getVersioning()}
+	c := catalogstate.Command{Host: a.self, CatalogHosts: []wire.HostID{a.self}, Versioning: a.getVersioning()}
 	c.HasUnlistedGroups = f.hasUnlistedGroups && a.registry.IsProtocol6Finalized()
 	// An import has no lineage, so selectRules takes it for the first command of a new cluster, which finalizes its Rules.
 	c.Rules = min(c.Rules, c.FinalizedVersion)
-	if stamp, _ := s.state.getProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
+	if stamp, _ := s.state.GetProgress(); stamp.Lineage == 0 && len(f.imports) > 0 {
 		c.Import = f.imports[0]
 		f.imports = f.imports[1:]
 	} else if c.CatalogLineage = s.summary.Latest.Lineage; stamp.Lineage != 0 {
-		if c.Actions = s.state.listLossDeclarations(f.request.LostHosts); len(c.Actions) == 0 {
+		if c.Actions = s.state.ListLossDeclarations(f.request.LostHosts); len(c.Actions) == 0 {
 			f.isFinished = true
 			// An empty host asks for these before the catalog has answered this one, and would join although it was lost.
 			for _, host := range f.request.LostHosts {
-				a.storePeer(new(s.state.getHost(host)))
+				a.storePeer(new(s.state.GetHost(host)))
 			}
 			f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
 			return
 		}
 	}
-	f.proposal = &request.Request{Kind: request.KindPropose, Data: encodeJSON(&c)}
+	f.proposal = &request.Request{Kind: request.KindPropose, Data: catalogstate.EncodeJSON(&c)}
 	f.proposal.SetListener(stepWaker{a.environment})
 	a.environment.Submit(s.group, f.proposal)
-}
-
-// listLossDeclarations returns the actions for those of hosts that this catalog has not excluded yet.
-func (s *State) listLossDeclarations(hosts []wire.HostID) (actions []action) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, host := range hosts {
-		if record := s.Hosts[host]; record.LostAt.Lineage != s.Lineage && !record.IsDecommissioned {
-			actions = append(actions, action{Kind: actionDeclareLost, Host: host, Generation: record.Version})
-		}
-	}
-	return actions
-}
-
-// recordImport holds some of the records of the catalog that a rebuilt one replaces.
-type recordImport struct {
-	// Version is that of the old state. The records hold versions up to it.
-	Version     uint64         `json:"version"`
-	Groups      []*GroupRecord `json:"groups,omitempty"`
-	Hosts       []HostRecord   `json:"hosts,omitempty"`
-	PastMembers []wire.HostID  `json:"past_members,omitempty"`
-}
-
-// maxImportRecords bounds a command to about 100 KiB.
-const maxImportRecords = 256
-
-// listImports returns the saved records, and one for each of lostHosts. The groups come first, because storing one
-// changes its hosts.
-func (saved *savedCatalog) listImports(lostHosts []wire.HostID) (imports []*recordImport, hasUnlistedGroups bool) {
-	old := newState(func() {})
-	if old.Restore(bytes.NewReader(saved.Snapshot)) != nil {
-		return nil, true // there is no copy
-	}
-	for _, host := range lostHosts {
-		if _, exists := old.Hosts[host]; !exists {
-			old.Hosts[host] = HostRecord{ID: host}
-		}
-	}
-	groups := old.listRecords()
-	for part := range slices.Chunk(groups, maxImportRecords) {
-		imports = append(imports, &recordImport{Version: old.Version, Groups: part})
-	}
-	hosts := slices.SortedFunc(maps.Values(old.Hosts), func(x, y HostRecord) int { return cmp.Compare(x.ID, y.ID) })
-	for part := range slices.Chunk(hosts, maxImportRecords) {
-		imports = append(imports, &recordImport{Version: old.Version, Hosts: part})
-	}
-	return append(imports, &recordImport{Version: old.Version, PastMembers: old.PastMembers}), old.HasUnlistedGroups
-}
-
-// applyImport stores the records without what was in progress, because the lost part of the log may have ended that.
-func (s *State) applyImport(imported *recordImport) {
-	if s.Lineage != 0 {
-		return
-	}
-	s.Version = max(s.Version, imported.Version+1)
-	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, imported.PastMembers))
-	for _, record := range imported.Groups {
-		record.Move = nil
-		s.putGroup(*record)
-	}
-	for _, record := range imported.Hosts {
-		record.State = HostAwaited // a lost host may have rejoined since
-		record.IsVacated = record.IsVacated && !record.IsLeaving
-		record.IsLeaving = false
-		s.putHost(record.ID, record)
-	}
 }

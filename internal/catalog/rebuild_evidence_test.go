@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,7 +13,7 @@ func TestRebuildRefusesALostHostThatIsLoadingItsData(t *testing.T) {
 	a := newFillFixture(t, 2).agents[1]
 	call := a.RebuildCatalog(2)
 	call.advance(call)
-	answer := &surveyAnswer{ID: a.surveys.lastID, Rules: currentRules, Inventory: &inventoryAnswer{IsLoading: true}}
+	answer := &surveyAnswer{ID: a.surveys.lastID, Rules: catalogstate.CurrentRules, Inventory: &inventoryAnswer{IsLoading: true}}
 	a.recordContact(2, a.host.Incarnation, &message{SurveyAnswer: answer})
 	call.advance(call)
 	if !call.isDone || !errors.Is(call.Err, request.ErrInvalidChange) {

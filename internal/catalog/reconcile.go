@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -37,7 +38,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 		a.environment.PostEvent(event)
 		return
 	case replicaStoreFirstEntry:
-		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.buildFirstEntry()})
+		a.environment.PostEvent(loop.StoreFirstEntry{ID: r.id, Membership: record.BuildFirstEntry()})
 		return
 	case replicaCreate:
 		a.environment.PostEvent(loop.CreateReplica{ID: r.id})
@@ -51,7 +52,7 @@ func (a *Agent) reconcileReplica(r *replica) {
 	// The record of a removed replica is not sent before the next change that concerns all hosts.
 	// A leader that crashed while it removed itself is not marked as removed.
 	isRemoved := summary.IsRemoved || summary.Latest != nil && !summary.Latest.HasHost(a.self)
-	if summary.IsRemoved && facts.isRecordConfirmed && record.needsHost(a.self) {
+	if summary.IsRemoved && facts.isRecordConfirmed && record.NeedsHost(a.self) {
 		r.leftAt = a.now // the catalog has yet to hear of the removal, or has recorded a move back that may never begin
 	}
 	if action == replicaConfirmRecord || isRemoved {
@@ -144,8 +145,8 @@ func (a *Agent) lookUpEmptyReplicas() {
 // the destroyed group can still fill such a replica, and the successor would lose a voter if the id went with that log.
 func (a *Agent) listOfferedIDs(r *replica) []wire.ReplicaID {
 	ids := slices.Clone(r.record.Replicas)
-	for _, enrollment := range []*Enrollment{r.record.findEnrollment(a.self), r.sentEnrollment} {
-		if enrollment != nil && enrollment.Generation == r.record.Generation && r.record.State == GroupPending {
+	for _, enrollment := range []*catalogstate.Enrollment{r.record.FindEnrollment(a.self), r.sentEnrollment} {
+		if enrollment != nil && enrollment.Generation == r.record.Generation && r.record.State == catalogstate.GroupPending {
 			ids = append(ids, enrollment.Replica)
 		}
 	}
@@ -160,11 +161,11 @@ func (a *Agent) isProgramStarting() bool {
 // isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
 // its predecessor, whose leader makes contact twice in each election timeout.
 func (a *Agent) isCatalogComplete() bool {
-	return !needsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isCollectingHostReports
+	return !catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isCollectingHostReports
 }
 
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.
-var absentRecord = GroupRecord{State: GroupPending}
+var absentRecord = catalogstate.GroupRecord{State: catalogstate.GroupPending}
 
 // tombstoneMembership stands for a tombstone where a membership is expected.
 var tombstoneMembership = &wire.Membership{}
@@ -176,13 +177,13 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if isWithheld {
 		membership = nil
 	}
-	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).isUnused() && needsReconstruction(a.stored.Catalog.Lineage) {
+	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).IsUnused() && catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
 		membership = tombstoneMembership
 	}
 	if a.client.version == 0 || membership == nil || membership == r.reported {
 		return nil
 	}
-	if membership != tombstoneMembership && (a.hasOutdatedLineage(r) || r.record != nil && r.record.isOriginDestroyed(membership.Lineage)) {
+	if membership != tombstoneMembership && (a.hasOutdatedLineage(r) || r.record != nil && r.record.IsOriginDestroyed(membership.Lineage)) {
 		return nil // the catalog compares only counters, so it could take the report for a recovery of the recorded group
 	}
 	if r.record != nil && membership != tombstoneMembership && r.record.Lineage == membership.Lineage &&
@@ -192,10 +193,10 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	return membership
 }
 
-func (r *replica) buildReport(membership *wire.Membership) report {
+func (r *replica) buildReport(membership *wire.Membership) catalogstate.Report {
 	isCommitted := r.summary.Committed != nil
-	return report{
-		Group: r.id, Members: describeMembership(membership, isCommitted), IsDestroyed: isCommitted && membership.Destroyed,
+	return catalogstate.Report{
+		Group: r.id, Members: catalogstate.DescribeMembership(membership, isCommitted), IsDestroyed: isCommitted && membership.Destroyed,
 	}
 }
 
@@ -205,23 +206,23 @@ func (a *Agent) listCreationVoters(r *replica) []wire.HostID {
 }
 
 // findMissingEnrollment returns the enrollment of r if the catalog needs it, and nil otherwise.
-func (a *Agent) findMissingEnrollment(r *replica) *Enrollment {
+func (a *Agent) findMissingEnrollment(r *replica) *catalogstate.Enrollment {
 	voters, record := a.listCreationVoters(r), cmp.Or(r.record, &absentRecord)
 	if len(voters) == 0 || r.summary.EmptyID == 0 || !a.canEnroll() || a.isRecreationWithdrawn(r) || a.mayBeForgotten(record) {
 		return nil
 	}
-	known := record.findEnrollment(a.self)
+	known := record.FindEnrollment(a.self)
 	if known != nil && known.Replica == r.summary.EmptyID && slices.Equal(known.Voters, voters) {
 		return nil
 	}
-	enrollment := &Enrollment{
+	enrollment := &catalogstate.Enrollment{
 		Group: r.id, Host: a.self, Replica: r.summary.EmptyID, Voters: voters, Generation: record.Generation,
 		JoinedAt: a.stored.JoinedAt,
 	}
 	if r.summary.Group != nil {
 		enrollment.VoterCount = r.summary.Group.VoterCount
 	}
-	if needsReconstruction(a.stored.Catalog.Lineage) {
+	if catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
 		enrollment.MinTerm = max(a.environment.GetUnixMicroseconds(), r.summary.EmptyTerm+storage.RecoveryIncrement)
 	}
 	return enrollment
@@ -233,11 +234,11 @@ var errGroupDestroyed = errors.New("the group was destroyed; " +
 // updateHint tells a running replica whom to ask about its group, and why the group does not exist.
 func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	summary, record := facts.summary, facts.record
-	hint := raft.Hint{IsDestroyed: record.State == GroupDestroyed, IsHostLost: a.isDeclaredLost}
+	hint := raft.Hint{IsDestroyed: record.State == catalogstate.GroupDestroyed, IsHostLost: a.isDeclaredLost}
 	hint.PreferredLeaders = record.PreferredLeaders
 	// A host that is waiting to be added must not be told that it is no member.
 	needsHosts := summary.Latest == nil || summary.IsLeaderOverdue || summary.Retention != wire.RetainNone
-	if record.State == GroupCreated && !facts.isWaitingToJoin() && needsHosts {
+	if record.State == catalogstate.GroupCreated && !facts.isWaitingToJoin() && needsHosts {
 		hint.Exists = true
 		hint.Hosts = record.ListHosts()
 	}
@@ -245,8 +246,8 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	// catching up: a recovery gives its lineage also to the earlier memberships, whose terms the catalog rejects.
 	hint.IsSuperseded = summary.IsCommittedVoter && summary.Committed == r.reported &&
 		record.Lineage != summary.Committed.Lineage &&
-		(record.Lineage != 0 || record.isRecoveryOfPredecessor(summary.Committed.Lineage))
-	hint.IsSuperseded = hint.IsSuperseded || summary.IsCommittedVoter && record.isOriginDestroyed(summary.Committed.Lineage)
+		(record.Lineage != 0 || record.IsRecoveryOfPredecessor(summary.Committed.Lineage))
+	hint.IsSuperseded = hint.IsSuperseded || summary.IsCommittedVoter && record.IsOriginDestroyed(summary.Committed.Lineage)
 	if isOutdated, _ := r.checkOutdatedLog(); isOutdated || a.hasOutdatedLineage(r) {
 		hint.IsSuperseded = true
 	}
@@ -256,12 +257,12 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	hint.IsRecoveryConfirmed, err = a.checkRecovery(r, record)
 	err = cmp.Or(err, a.describeRestoreComparison(r), r.describeRecreation())
 	if hint.IsDestroyed {
-		err = record.describeDestruction()
+		err = describeDestruction(record)
 	} else if voters := a.listCreationVoters(r); len(voters) > 0 && a.isJoinOverdue(r.startedAt) {
 		if err = a.replicas.creationErr; err == nil && a.mayBeForgotten(record) {
 			err = errGroupMissing
 		} else if err == nil && r.record != nil {
-			err = record.describeWait(voters)
+			err = record.DescribeWait(voters)
 		}
 	}
 	if !reflect.DeepEqual(hint, r.hint) || getErrorText(err) != r.hintErrText {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -58,8 +59,8 @@ func RecordRecovery(
 		}
 	}
 	next := &storedRecovery{
-		LostHosts: sortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
-		Survivors: sortHosts(slices.Concat(previous.Survivors, survivors)), Replaced: map[wire.GroupID]uint64{},
+		LostHosts: catalogstate.SortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
+		Survivors: catalogstate.SortHosts(slices.Concat(previous.Survivors, survivors)), Replaced: map[wire.GroupID]uint64{},
 	}
 	if len(replaced) > 0 { // the disk of a lost host has been found
 		next.LostHosts = slices.DeleteFunc(next.LostHosts, func(host wire.HostID) bool { return slices.Contains(survivors, host) })
@@ -74,7 +75,7 @@ func RecordRecovery(
 	}
 	content.Recovery = next
 	content.IsDeclaredLost, content.IsDecommissioned = false, false // the hosts that refused it may be the lost ones now
-	state.Registry = encodeJSON(&content)
+	state.Registry = catalogstate.EncodeJSON(&content)
 	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(next.Survivors) > len(previous.Survivors) ||
 		len(previous.ObjectingHosts) > 0, nil
 }
@@ -86,7 +87,7 @@ func RecordSkippedHosts(state *wire.HostState, hosts []wire.HostID) (hasChanged 
 		return false, err
 	}
 	content.Recovery.SkippedHosts = hosts
-	state.Registry = encodeJSON(&content)
+	state.Registry = catalogstate.EncodeJSON(&content)
 	return true, nil
 }
 
@@ -124,7 +125,7 @@ func ReadHeldFences(state *wire.HostState) ([]wire.HostID, error) {
 // ListStoredHosts returns the hosts of which state records that they are part of the cluster.
 func ListStoredHosts(state *wire.HostState) ([]wire.HostID, error) {
 	content, err := decodeRegistry(state)
-	return content.KnownHosts.listHosts(), err
+	return content.KnownHosts.ListHosts(), err
 }
 
 // ReadCatalogLineage returns that of the catalog to which the host of state is bound, or zero.
@@ -286,7 +287,7 @@ func (a *Agent) evaluateRecoveredCatalog(answers map[wire.HostID]*inventoryAnswe
 func (a *Agent) listRecoveryLostHosts() []wire.HostID {
 	hosts := slices.Clone(a.stored.Recovery.LostHosts)
 	for host, peer := range a.registry.getPeers() {
-		if peer.State == HostLost || peer.LostAt.Lineage > a.stored.Recovery.CatalogLineage {
+		if peer.State == catalogstate.HostLost || peer.LostAt.Lineage > a.stored.Recovery.CatalogLineage {
 			hosts = append(hosts, host)
 		}
 	}
@@ -341,9 +342,9 @@ func (a *Agent) isRecoveryWithheld(r *replica) bool {
 
 // isRecoveryRejected reports whether the catalog will keep the record of r when it hears of its recovery.
 func (r *replica) isRecoveryRejected() bool {
-	record, recovered := cmp.Or(r.record, &absentRecord), describeMembership(r.summary.Latest, true)
-	return record.isRecoveryOfPredecessor(recovered.Lineage) ||
-		wire.AreRelatedByRecovery(record.Lineage, recovered.Lineage) && !record.mayBeRecoveredAs(&recovered)
+	record, recovered := cmp.Or(r.record, &absentRecord), catalogstate.DescribeMembership(r.summary.Latest, true)
+	return record.IsRecoveryOfPredecessor(recovered.Lineage) ||
+		wire.AreRelatedByRecovery(record.Lineage, recovered.Lineage) && !record.MayBeRecoveredAs(&recovered)
 }
 
 const repeatRecoveryAdvice = "stop them and this host, and repeat the recovery on each with all their reports, or name them as lost"
@@ -361,7 +362,7 @@ func (a *Agent) checkRecordedHosts(r *replica) error {
 	if slices.Contains(record.DestroyedLineages, stored.Replaced[r.id]) {
 		return errRecoveryOfDestroyedGroup // the catalog compares only lineage counters, which may be related by chance
 	}
-	if record.isLogOutdated(stored.Replaced[r.id], r.summary.RecoveredAfter.Term) {
+	if record.IsLogOutdated(stored.Replaced[r.id], r.summary.RecoveredAfter.Term) {
 		return errRecoveryOfOutdatedLog
 	}
 	lostHosts := a.listRecoveryLostHosts()
@@ -370,7 +371,7 @@ func (a *Agent) checkRecordedHosts(r *replica) error {
 			a.registry.IsDecommissioned(host)
 	}
 	hosts := slices.DeleteFunc(record.ListHosts(), isCovered)
-	if len(hosts) > 0 && record.getPosition().IsNewerThan(r.summary.RecoveredAfter) {
+	if len(hosts) > 0 && record.GetPosition().IsNewerThan(r.summary.RecoveredAfter) {
 		return fmt.Errorf("this replica was recovered, but the catalog lists hosts %v in a later membership; it does not "+
 			"serve, because that could lose their entries; %s", hosts, repeatRecoveryAdvice)
 	}
@@ -392,7 +393,7 @@ func (a *Agent) GetRecoveredPosition(id wire.GroupID) (position wire.Position, i
 
 // checkRecovery reports whether r, which a recovery or a restore has made the only voter, may lead. Otherwise it may
 // say why not. The catalog gets the time of an election to object, because only it knows of a destroyed group.
-func (a *Agent) checkRecovery(r *replica, record *GroupRecord) (isConfirmed bool, err error) {
+func (a *Agent) checkRecovery(r *replica, record *catalogstate.GroupRecord) (isConfirmed bool, err error) {
 	if r.summary.RecoveredAfter.Index == 0 {
 		return false, nil
 	}

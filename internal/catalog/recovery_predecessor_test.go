@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -19,8 +20,8 @@ func TestRecoveryOfADestroyedGroupDoesNotPassForOneOfARelatedLineage(t *testing.
 		}
 		agent.recovery.isComplete = true
 		r := agent.ensureReplica(testGroupID)
-		r.record = &GroupRecord{
-			Members: Members{Lineage: current, Index: 1, Term: 3, Voters: []wire.HostID{2}}, DestroyedLineages: []uint64{first, second},
+		r.record = &catalogstate.GroupRecord{
+			Members: catalogstate.Members{Lineage: current, Index: 1, Term: 3, Voters: []wire.HostID{2}}, DestroyedLineages: []uint64{first, second},
 		}
 		r.summary = loop.ReplicaSummary{RecoveredAfter: wire.Position{Index: 5, Term: 1}, IsLeaderOverdue: true, Latest: &wire.Membership{
 			Lineage: wire.MakeLineage(11, 0), Position: wire.Position{Index: 6, Term: testUnixMicroseconds}, Voters: []wire.Member{{Host: 1}},

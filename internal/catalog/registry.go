@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -45,7 +46,7 @@ type Registry struct {
 	// previousProcess is registryContent.Process as it was stored.
 	previousProcess uint64
 	// catalogState is that of this host's replica of the catalog, or nil.
-	catalogState atomic.Pointer[State]
+	catalogState atomic.Pointer[catalogstate.State]
 	// isProtocol6Finalized is the durable wire.HostState.IsProtocol6Finalized.
 	isProtocol6Finalized atomic.Bool
 }
@@ -75,7 +76,7 @@ type RegistryConfig struct {
 type registryContent struct {
 	// Catalog is the latest known membership of the catalog to which the host is bound. The host takes nothing from a
 	// catalog with a lower lineage.
-	Catalog Members `json:"catalog,omitzero"`
+	Catalog catalogstate.Members `json:"catalog,omitzero"`
 	// Epoch is that of the last answer. Peers and KnownHosts cover it, so a restart fetches only later changes.
 	Epoch              uint64 `json:"epoch,omitempty"`
 	MinProtocolVersion uint64 `json:"min_protocol,omitempty"`
@@ -90,7 +91,7 @@ type registryContent struct {
 	// IsFromFormat1 says that a new directory has not replaced a missing volume: it had no group in disk format 1.
 	IsFromFormat1 bool `json:"from_format_1,omitempty"`
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.
-	RestoredGroups []report `json:"restored_groups,omitempty"`
+	RestoredGroups []catalogstate.Report `json:"restored_groups,omitempty"`
 	// HasUnlistedGroups says that those backups do not list every used group id.
 	HasUnlistedGroups bool                     `json:"unlisted_groups,omitempty"`
 	RestoreComparison *storedRestoreComparison `json:"restore_comparison,omitempty"`
@@ -142,7 +143,7 @@ type registryContent struct {
 	// DeferredPins holds the pins of protocol version 5 that the catalog has yet to record.
 	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
-	KnownHosts hostSet                    `json:"known_hosts,omitempty"`
+	KnownHosts catalogstate.HostSet       `json:"known_hosts,omitempty"`
 	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`
 }
 
@@ -168,8 +169,8 @@ type peerRecord struct {
 	// Move is from the peer's last handshake that had one.
 	Move peerMove `json:"move,omitzero"`
 	// State is empty unless a catalog has sent the peer's record.
-	State HostState `json:"state,omitempty"`
-	Exclusion
+	State catalogstate.HostState `json:"state,omitempty"`
+	catalogstate.Exclusion
 }
 
 func decodeRegistry(state *wire.HostState) (registryContent, error) {
@@ -180,7 +181,7 @@ func decodeRegistry(state *wire.HostState) (registryContent, error) {
 		}
 	}
 	if state.IsProtocol6Finalized { // an offline command may have set it
-		content.MinProtocolVersion = max(content.MinProtocolVersion, protocol6Rules)
+		content.MinProtocolVersion = max(content.MinProtocolVersion, catalogstate.Protocol6Rules)
 	}
 	return content, nil
 }
@@ -193,7 +194,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 		content.IsNew = true
 		content.MayLackGroups = true
 		content.DirectoryToken = cmp.Or(content.DirectoryToken, config.Process)
-		state.Registry = encodeJSON(&content)
+		state.Registry = catalogstate.EncodeJSON(&content)
 	}
 	for host, peer := range content.Peers {
 		if peer.OverriddenAddress != config.Peers[host] && config.Peers[host] != "" {
@@ -260,8 +261,8 @@ func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	// Both terms of the sum only rise, so a change of the catalog's members spreads like any other.
 	stamp := wire.CatalogStamp{Lineage: r.content.Catalog.Lineage, Epoch: r.content.Epoch + r.content.Catalog.Index}
 	return loop.StoreRegistry{
-		Data: encodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
-		IsProtocol6Finalized: r.content.MinProtocolVersion >= protocol6Rules,
+		Data: catalogstate.EncodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
+		IsProtocol6Finalized: r.content.MinProtocolVersion >= catalogstate.Protocol6Rules,
 	}, true
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -23,7 +24,7 @@ var errAddressUnconfirmed = errors.New("this host ignores its stored addresses, 
 func (r *Registry) ProbeStoredAddresses(round int) {
 	peers := r.getPeers()
 	delete(peers, r.config.Host)
-	batches := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(peers)), maxContactCount))
+	batches := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(peers)), catalogstate.MaxContactCount))
 	if len(batches) == 0 {
 		return
 	}
@@ -50,7 +51,7 @@ func (r *Registry) sendAddressProbe(host wire.HostID, fallbackAddress string, re
 	// An earlier release answers a handshake info with an empty ConflictingProcess, and neither admits nor reports its sender.
 	probe := r.buildHandshakeInfo()
 	probe.ConflictingProcess, probe.ProbedAddress, probe.IsAddressUnconfirmed = &process{}, announced, requestsProbe
-	r.fetchHandshakeInfos(host, addresses, encodeJSON(probe))
+	r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(probe))
 }
 
 func (g *handshakeInfo) isAddressProbe() bool {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -113,13 +114,9 @@ func (r *Registry) listInitialVoters() []wire.HostID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hosts := slices.DeleteFunc(r.listHosts(), func(host wire.HostID) bool { return r.getLocalAddress(host) == "" })
-	hosts = sortHosts(append(hosts, r.config.Host))
+	hosts = catalogstate.SortHosts(append(hosts, r.config.Host))
 	return hosts[:min(len(hosts), maxVoterCount)]
 }
-
-// maxContactCount bounds the hosts that one host asks at its start, so that connections do not grow with the square of
-// the cluster's size.
-const maxContactCount = 32
 
 // ListContacts returns the other hosts of the address book. From a larger book than maxContactCount it takes those at
 // doubling distances from this host, so that catalog delta reaches every host in a logarithmic number of steps.
@@ -129,24 +126,7 @@ func (r *Registry) ListContacts() []wire.HostID {
 	if r.contacts == nil {
 		isUnlisted := func(host wire.HostID) bool { return r.getBookAddress(host) == "" }
 		hosts := append(slices.DeleteFunc(r.listHosts(), isUnlisted), r.config.Host)
-		r.contacts = selectContacts(sortHosts(hosts), r.config.Host)
+		r.contacts = catalogstate.SelectContacts(catalogstate.SortHosts(hosts), r.config.Host)
 	}
 	return slices.Clone(r.contacts)
-}
-
-// selectContacts returns the contacts of self among hosts, which ascend. See ListContacts.
-func selectContacts(hosts []wire.HostID, self wire.HostID) (contacts []wire.HostID) {
-	next, isListed := slices.BinarySearch(hosts, self)
-	lowerHosts, otherCount := hosts[:next], len(hosts)
-	if isListed {
-		next++
-		otherCount--
-	}
-	if otherCount <= maxContactCount {
-		return slices.Concat(lowerHosts, hosts[next:])
-	}
-	for distance := 1; distance <= otherCount; distance *= 2 {
-		contacts = append(contacts, hosts[(next+distance-1)%len(hosts)])
-	}
-	return sortHosts(append(contacts, hosts[(next+otherCount-1)%len(hosts)]))
 }

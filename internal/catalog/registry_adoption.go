@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -63,7 +64,7 @@ func updateStoredRegistry(state *wire.HostState, change func(*registryContent)) 
 	content, err := decodeRegistry(state)
 	if err == nil {
 		change(&content)
-		state.Registry = encodeJSON(&content)
+		state.Registry = catalogstate.EncodeJSON(&content)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (r *Registry) storeAnnouncedAddress(host wire.HostID, g *handshakeInfo, isN
 func (a *Agent) lookUpUncheckedHosts() {
 	r := a.registry
 	r.mutex.Lock()
-	hosts := sortHosts(r.uncheckedHosts)
+	hosts := catalogstate.SortHosts(r.uncheckedHosts)
 	r.uncheckedHosts = nil
 	r.mutex.Unlock()
 	if !r.IsCopy() {
@@ -104,7 +105,7 @@ func (a *Agent) requestAddress(host wire.HostID) {
 			peers = append(peers, a.stored.Catalog.Voters...)
 		}
 	}
-	for _, peer := range sortHosts(peers) {
+	for _, peer := range catalogstate.SortHosts(peers) {
 		a.sendSurvey(peer, surveyRequest{AddressOf: host})
 	}
 }
@@ -120,6 +121,6 @@ func (a *Agent) checkForwardedRegistration(sender wire.HostID, received forwarde
 		a.storeReportedAddress(host, r.Address) // the other copies ask the members for it
 		return true
 	}
-	recorded := a.server.state.getHostAddress(host)
+	recorded := a.server.state.GetHost(host).Address
 	return recorded == "" || recorded == r.Address || a.registry.getSharedAddress(host) == r.Address
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -28,7 +29,7 @@ func (r *Registry) findExpectingHosts() []wire.HostID {
 	for host, incarnation := range r.foreignHosts {
 		clusters[incarnation] = append(clusters[incarnation], host)
 	}
-	ownHosts := sortHosts(append(r.content.KnownHosts.listHosts(), r.config.Host))
+	ownHosts := catalogstate.SortHosts(append(r.content.KnownHosts.ListHosts(), r.config.Host))
 	configuredHosts := r.ListConfiguredContacts()
 	for _, incarnation := range slices.Sorted(maps.Keys(clusters)) {
 		hosts, configuredCount := clusters[incarnation], 0
@@ -40,7 +41,7 @@ func (r *Registry) findExpectingHosts() []wire.HostID {
 		}
 		// A new directory does not know the hosts of its cluster yet.
 		if len(hosts) > len(ownHosts) && !r.content.IsNew || 2*configuredCount > len(configuredHosts) {
-			return sortHosts(hosts)
+			return catalogstate.SortHosts(hosts)
 		}
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -40,14 +41,14 @@ type handshakeInfo struct {
 func (g *handshakeInfo) isOriginal() bool { return !g.IsCopy && !g.IsNew }
 
 // GetHandshakeInfo returns this host's part of a handshake.
-func (r *Registry) GetHandshakeInfo() []byte { return encodeJSON(r.buildHandshakeInfo()) }
+func (r *Registry) GetHandshakeInfo() []byte { return catalogstate.EncodeJSON(r.buildHandshakeInfo()) }
 
 func (r *Registry) buildHandshakeInfo() *handshakeInfo {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return &handshakeInfo{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
-		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: currentRules,
+		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: catalogstate.CurrentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
 		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
 	}

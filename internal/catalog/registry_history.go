@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -38,7 +39,7 @@ func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
 		}
 	}
 	r.content.History, previous.History = next, next
-	stored.State.Registry = encodeJSON(&previous)
+	stored.State.Registry = catalogstate.EncodeJSON(&previous)
 	return true
 }
 

@@ -3,15 +3,16 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func TestMovedDirectoryDrawsAHistoryIDWithAnyMinimumVersion(t *testing.T) {
 	const process = 7
-	for minProtocolVersion, expectedID := range map[uint64]uint64{0: process, currentRules: process} {
+	for minProtocolVersion, expectedID := range map[uint64]uint64{0: process, catalogstate.CurrentRules: process} {
 		stored := wire.StoredHost{State: wire.HostState{
-			Incarnation: 1, Registry: encodeJSON(&registryContent{Address: "old.invalid:1", MinProtocolVersion: minProtocolVersion}),
+			Incarnation: 1, Registry: catalogstate.EncodeJSON(&registryContent{Address: "old.invalid:1", MinProtocolVersion: minProtocolVersion}),
 		}}
 		registry, err := NewRegistry(RegistryConfig{
 			Host: 1, Address: "new.invalid:1", Process: process, RejoinsAtNewAddress: true,

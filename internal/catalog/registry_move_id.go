@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
 		r.content.Moves[depth] = move
 	}
 	previous.PreparedMoveID = move.ID
-	stored.State.Registry = encodeJSON(&previous)
+	stored.State.Registry = catalogstate.EncodeJSON(&previous)
 	return needsWrite
 }
 
@@ -105,7 +106,7 @@ func (r *Registry) checkMove(host wire.HostID, g *handshakeInfo) error {
 
 // isReachedAt reports whether one of addresses leads to the sender of g.
 func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *handshakeInfo) bool {
-	answers := r.fetchHandshakeInfos(host, addresses, encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess())}))
+	answers := r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess())}))
 	return slices.ContainsFunc(answers, func(answer handshakeInfo) bool { return answer.getProcess() == g.getProcess() })
 }
 

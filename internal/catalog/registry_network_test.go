@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -54,7 +55,7 @@ func newRegistryNetwork(t *testing.T) (*registryNetwork, map[wire.HostID]wire.Ho
 	}
 	images := map[wire.HostID]wire.HostState{}
 	for host := range stored.Peers {
-		images[host] = wire.HostState{Incarnation: 7, Registry: encodeJSON(&stored)}
+		images[host] = wire.HostState{Incarnation: 7, Registry: catalogstate.EncodeJSON(&stored)}
 	}
 	n.startHosts(images, "a", 1, 2, 3, 4, 5)
 	return n, n.stopHosts()
@@ -108,7 +109,7 @@ func (n *registryNetwork) stopHosts(processes ...*registryProcess) map[wire.Host
 	}
 	images := map[wire.HostID]wire.HostState{}
 	for _, p := range processes {
-		images[p.config.Host] = wire.HostState{Incarnation: p.incarnation, Registry: encodeJSON(&p.content)}
+		images[p.config.Host] = wire.HostState{Incarnation: p.incarnation, Registry: catalogstate.EncodeJSON(&p.content)}
 		maps.DeleteFunc(n.listeners, func(_ string, listener *registryProcess) bool { return listener == p })
 		n.processes = slices.DeleteFunc(n.processes, func(other *registryProcess) bool { return other == p })
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (g *handshakeInfo) getProcess() process { return process{ID: g.Process, Add
 func (r *Registry) admitProcess(host wire.HostID, g *handshakeInfo) error {
 	conflictingProcess := g.getProcess()
 	addresses, conflictingAddress := r.listConflictingAddresses(host, conflictingProcess)
-	for _, answer := range r.fetchHandshakeInfos(host, addresses, encodeJSON(&handshakeInfo{ConflictingProcess: &conflictingProcess})) {
+	for _, answer := range r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: &conflictingProcess})) {
 		// A clone that was admitted while its original was down must not keep that out.
 		if answer.getProcess() != conflictingProcess && (!answer.IsClone || r.IsCopy()) {
 			r.finishConflictCheck(host, conflictingAddress, true)
@@ -46,7 +47,7 @@ func (r *Registry) admitProcess(host wire.HostID, g *handshakeInfo) error {
 // getRecordedAddress returns the address of host in this host's replica of the catalog, unless it is a copy, or "".
 func (r *Registry) getRecordedAddress(host wire.HostID) string {
 	if state := r.catalogState.Load(); state != nil && !r.IsCopy() && !r.IsAddressUnconfirmed() {
-		return state.getHostAddress(host)
+		return state.GetHost(host).Address
 	}
 	return ""
 }
@@ -107,10 +108,4 @@ func describeDuplicate(host wire.HostID, address, newAddress string) wire.Refusa
 	return wire.RefusalError{Text: fmt.Sprintf(
 		"two processes have host id %d: one runs at %q, so the other, which announces %q, is refused until that has stopped",
 		host, address, newAddress)}
-}
-
-func (s *State) getHostAddress(host wire.HostID) string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.Hosts[host].Address
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func hashPeers(peers map[wire.HostID]string) uint64 {
 func (r *Registry) probePreviousAddress(host wire.HostID, g *handshakeInfo) error {
 	own := r.buildHandshakeInfo()
 	probe := func(address string) {
-		request := encodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
+		request := catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
 		for _, answer := range r.fetchHandshakeInfos(host, []string{address}, request) {
 			if answer.getProcess() == g.getProcess() {
 				*g = answer
@@ -61,7 +62,7 @@ func (r *Registry) checkOwnAddress(host wire.HostID, g *handshakeInfo) (isUnconf
 	own := r.buildHandshakeInfo()
 	if own.FormerName.Address != "" && g.hasStayedAt(own.FormerName.Depth) {
 		// A dialer has not seen this host's handshake info yet, so it has not probed.
-		r.fetchHandshakeInfos(host, append(r.GetAddresses(host), g.Address), encodeJSON(own))
+		r.fetchHandshakeInfos(host, append(r.GetAddresses(host), g.Address), catalogstate.EncodeJSON(own))
 	}
 	if own.IsAddressUnconfirmed && g.hasStayedAt(own.Branch.Depth) {
 		r.confirmAddress(r.config.Address)

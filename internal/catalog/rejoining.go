@@ -8,8 +8,8 @@ func (a *Agent) ListRejoiningGroups() (ids []wire.GroupID) {
 	for _, r := range a.replicas.list {
 		facts := a.collectFacts(r)
 		latest, record := facts.summary.Latest, facts.record
-		if latest != nil && !facts.shouldRun() && record.hasHost(a.self) && record.Lineage == latest.Lineage &&
-			record.getPosition().IsNewerThan(latest.Position) {
+		if latest != nil && !facts.shouldRun() && record.HasHost(a.self) && record.Lineage == latest.Lineage &&
+			record.GetPosition().IsNewerThan(latest.Position) {
 			ids = append(ids, r.id)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -18,13 +19,13 @@ type replica struct {
 	id       wire.GroupID
 	summary  loop.ReplicaSummary
 	isStored bool
-	record   *GroupRecord // nil if the catalog has not sent one
+	record   *catalogstate.GroupRecord // nil if the catalog has not sent one
 	// listingRecord is the last record that has listed this host during the current run of the replica, or nil.
-	listingRecord *GroupRecord
+	listingRecord *catalogstate.GroupRecord
 	// reported is the membership, or tombstoneMembership, that the catalog has last been told. sent is the one in the
 	// current exchange.
 	reported, sent *wire.Membership
-	sentEnrollment *Enrollment // the last one that the current catalog has been sent
+	sentEnrollment *catalogstate.Enrollment // the last one that the current catalog has been sent
 	// These say that the replica is in replicas.queue, and in replicas.confirmations.
 	isQueued, isConfirmationQueued bool
 	// leftAt is when hasLeftGroup became true for summary, or zero. recordAt is when record arrived.
@@ -163,7 +164,7 @@ func (s *replicas) countMembers(membership *wire.Membership, delta int) {
 func (a *Agent) listMemberHosts() []wire.HostID {
 	if a.replicas.memberHosts == nil {
 		hosts := slices.AppendSeq([]wire.HostID{}, maps.Keys(a.replicas.memberCounts))
-		hosts = slices.DeleteFunc(sortHosts(hosts), func(host wire.HostID) bool { return host == a.self })
+		hosts = slices.DeleteFunc(catalogstate.SortHosts(hosts), func(host wire.HostID) bool { return host == a.self })
 		a.replicas.memberHosts = slices.Clip(slices.Clone(hosts))
 	}
 	return a.replicas.memberHosts
@@ -206,7 +207,7 @@ func (a *Agent) reviewReplicas() {
 	}
 }
 
-func (r *replica) isListed(host wire.HostID) bool { return r.record != nil && r.record.hasHost(host) }
+func (r *replica) isListed(host wire.HostID) bool { return r.record != nil && r.record.HasHost(host) }
 
 // ListMissingGroups returns the groups that have this host as a member and do not run here. It fails if the host has
 // lost data, and the catalog has not said which groups it had.
@@ -232,7 +233,7 @@ func (a *Agent) queueReplica(r *replica) {
 // addReplicas moves queued replicas into e, each with a query for its record and with what the catalog lacks.
 func (a *Agent) addReplicas(e *exchange) {
 	queued, c := a.replicas.queue.GetItems(), &e.request.Command
-	e.replicas = slices.Clone(queued[:min(len(queued), maxExchangeReplicas)])
+	e.replicas = slices.Clone(queued[:min(len(queued), catalogstate.MaxExchangeReplicas)])
 	a.replicas.queue.Drop(len(e.replicas))
 	for _, r := range e.replicas {
 		r.isQueued = false
@@ -250,16 +251,16 @@ func (a *Agent) addReplicas(e *exchange) {
 }
 
 // storeRecords keeps the group records of the answer to e.
-func (a *Agent) storeRecords(received *answer, e *exchange) {
+func (a *Agent) storeRecords(received *catalogstate.Answer, e *exchange) {
 	for _, r := range e.replicas {
 		r.reported = cmp.Or(r.sent, r.reported)
 		r.recordAt = a.now // also if the catalog has no record
 	}
 	for _, record := range received.Groups {
-		isRequested := record.State == GroupPending && slices.Contains(record.RequestedVoters, a.self)
-		if a.isKnownGroup(record.ID) || record.hasHost(a.self) || isRequested {
+		isRequested := record.State == catalogstate.GroupPending && slices.Contains(record.RequestedVoters, a.self)
+		if a.isKnownGroup(record.ID) || record.HasHost(a.self) || isRequested {
 			r := a.ensureReplica(record.ID)
-			if record.State == GroupPending && r.record != nil && r.record.State == GroupCreated {
+			if record.State == catalogstate.GroupPending && r.record != nil && r.record.State == catalogstate.GroupCreated {
 				r.reported = nil // a request has replaced the record of a group that may still run
 			}
 			r.record = record

@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -11,12 +12,12 @@ import (
 
 func TestReportFromBeforeRecoveryLeavesGroupDestroyed(t *testing.T) {
 	f := newFillFixture(t, 2)
-	recovered := report{
-		Group: 7, Members: Members{Lineage: 6, Index: 9, Term: storage.RecoveryIncrement}, IsDestroyed: true,
+	recovered := catalogstate.Report{
+		Group: 7, Members: catalogstate.Members{Lineage: 6, Index: 9, Term: storage.RecoveryIncrement}, IsDestroyed: true,
 	}
-	f.applyCommand(&command{Host: 1, Reports: []report{recovered}})
-	f.applyCommand(&command{Host: 2, Reports: []report{{Group: 7, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
-	if record := f.state.getGroup(7); record.State != GroupDestroyed {
+	f.applyCommand(&catalogstate.Command{Host: 1, Reports: []catalogstate.Report{recovered}})
+	f.applyCommand(&catalogstate.Command{Host: 2, Reports: []catalogstate.Report{{Group: 7, Members: catalogstate.Members{Lineage: 5, Index: 1, Term: 1}}}})
+	if record := f.state.ReadGroup(7); record.State != catalogstate.GroupDestroyed {
 		t.Fatalf("the record is %+v, expected state GroupDestroyed", record)
 	}
 }
@@ -30,7 +31,7 @@ func TestMembershipIsReportedAgainOnceCommitted(t *testing.T) {
 		agent.observeReplica(&loop.ReplicaSummary{ID: 7, Latest: first, Committed: committed})
 		f.runExchanges(1)
 	}
-	if index := f.state.getGroup(7).Index; index != 1 {
+	if index := f.state.ReadGroup(7).Index; index != 1 {
 		t.Fatalf("the record has committed index %d, expected 1", index)
 	}
 }
@@ -38,7 +39,7 @@ func TestMembershipIsReportedAgainOnceCommitted(t *testing.T) {
 func TestOnlyVoterOfRejectedLineageIsSuperseded(t *testing.T) {
 	for _, isVoter := range []bool{false, true} {
 		f := newFillFixture(t, 2)
-		f.applyCommand(&command{Host: 2, Reports: []report{{Group: 7, Members: Members{Lineage: 5, Index: 1, Term: 1}}}})
+		f.applyCommand(&catalogstate.Command{Host: 2, Reports: []catalogstate.Report{{Group: 7, Members: catalogstate.Members{Lineage: 5, Index: 1, Term: 1}}}})
 		agent := f.agents[1]
 		agent.host.IsVerified = true
 		// A learner of the recovered group receives this membership first.
@@ -56,23 +57,8 @@ func TestOnlyVoterOfRejectedLineageIsSuperseded(t *testing.T) {
 func TestRegistrationNamesOnlyHostsThatTheCatalogLacks(t *testing.T) {
 	agent := newFillFixture(t, 3).agents[1]
 	agent.client.isCollectingHostReports = true
-	agent.client.hosts = map[wire.HostID]HostRecord{2: {ID: 2, HostSettings: HostSettings{Address: "127.0.0.1:2"}}}
+	agent.client.hosts = map[wire.HostID]catalogstate.HostRecord{2: {ID: 2, HostSettings: catalogstate.HostSettings{Address: "127.0.0.1:2"}}}
 	if named := agent.buildRegistration().Named; len(named) != 1 || named[0].ID != 3 {
 		t.Fatalf("the registration names %+v, expected only host 3", named)
-	}
-}
-
-func TestReportOfSuccessorOnOtherHostsReplacesLeftoverReplica(t *testing.T) {
-	leftover := Members{Lineage: wire.MakeLineage(500, 0), Index: 9, Term: 3, Voters: []wire.HostID{1}}
-	// Counter 501 is a recovery of an outdated membership, and 9000 a group that was created again.
-	for counter, expected := range map[uint64]bool{501: false, 9000: true} {
-		f := newStateFixture()
-		successor := Members{Lineage: wire.MakeLineage(counter, 0), Index: 1, Term: 1 << 50, Voters: []wire.HostID{2}}
-		for _, members := range []Members{leftover, successor, leftover} {
-			f.reportMembers(members)
-		}
-		if isReplaced := f.getRecord().Lineage == successor.Lineage; isReplaced != expected {
-			t.Errorf("with lineage counter %d, isReplaced is %t, expected %t", counter, isReplaced, expected)
-		}
 	}
 }

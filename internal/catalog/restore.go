@@ -5,22 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // A restore is a creation in which no voter stores a first entry. Instead one of them stores the backup, and the others
 // elect it and catch up. See journal/group-restore.md.
-
-// GroupRestore is the part of a GroupRecord that a restore needs.
-type GroupRestore struct {
-	// RestoringHost, if not zero, begins the group's log with a backup.
-	RestoringHost wire.HostID `json:"restoring_host,omitempty"`
-	// FormerVoters are those of the previous group with this id, if that was destroyed without an end in its own log.
-	FormerVoters []wire.HostID `json:"former_voters,omitempty"`
-	// IsMissing says that the id may have been used before a restore or a rebuild, which has found no data of the group.
-	IsMissing bool `json:"missing,omitempty"`
-}
 
 // RestoreRequest holds the arguments of Agent.RestoreGroup.
 type RestoreRequest struct {
@@ -42,11 +33,11 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 	call := a.CreateGroup(request.Group, request.Voters, request.SkippedHosts...)
 	call.query.AllHosts = true
 	advanceCreation := call.handleAnswer
-	call.handleAnswer = func(call *Call, received *answer) {
-		record := cmp.Or(findGroup(received.Groups, request.Group), &absentRecord)
+	call.handleAnswer = func(call *Call, received *catalogstate.Answer) {
+		record := cmp.Or(catalogstate.FindGroup(received.Groups, request.Group), &absentRecord)
 		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
 			storage.HasTermJump(record.Term, request.UsedTerm) {
-			call.Groups = []*GroupRecord{record}
+			call.Groups = []*catalogstate.GroupRecord{record}
 			call.finish(a.checkFormerVoters(record.FormerVoters, request.Voters)) // an earlier release may have chosen them
 		} else if err := a.checkRestorable(record, request.Voters); err != nil {
 			call.finish(err)
@@ -63,35 +54,13 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 }
 
 // checkRestorable fails if a group with the id exists, or could still elect a leader.
-func (a *Agent) checkRestorable(r *GroupRecord, voters []wire.HostID) error {
+func (a *Agent) checkRestorable(r *catalogstate.GroupRecord, voters []wire.HostID) error {
 	if r.RestoringHost != 0 && r.Replicas != nil {
 		return fmt.Errorf("%w: host %d has not finished its restore with the voters %v; if that was interrupted, repeat "+
 			"it there or destroy the group by force", ErrGroupExists, r.RestoringHost, r.Voters)
 	}
-	if r.State == GroupCreated {
+	if r.State == catalogstate.GroupCreated {
 		return fmt.Errorf("%w; to replace it, first run `termraft groups destroy` (Host.DestroyGroup)", ErrGroupExists)
 	}
 	return a.checkFormerVoters(r.FormerVoters, voters)
-}
-
-// HasHadLineage reports whether a destroyed group with this id has had lineage, at its end or before a recovery.
-func (r *GroupRecord) HasHadLineage(lineage uint64) bool {
-	return slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
-		return destroyed == lineage || wire.HaveSameOrigin(destroyed, lineage) && wire.IsLaterLineage(destroyed, lineage)
-	})
-}
-
-// listFormerVoters returns the FormerVoters of the record's next generation.
-func (r *GroupRecord) listFormerVoters() []wire.HostID {
-	if r.State == GroupCreated {
-		return r.Voters
-	}
-	return r.FormerVoters
-}
-
-// BuildRestoredMembership returns the membership of the entry at index, which follows the backup.
-func (r *GroupRecord) BuildRestoredMembership(index uint64) *wire.Membership {
-	membership := r.buildFirstEntry()
-	membership.Position.Index = index
-	return membership
 }

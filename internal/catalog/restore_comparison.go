@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 
 // storedRestoreComparison marks a restored directory, until a start finds that each of its groups has had a leader.
 type storedRestoreComparison struct {
-	AnsweredHosts hostSet `json:"answered,omitempty"`
+	AnsweredHosts catalogstate.HostSet `json:"answered,omitempty"`
 }
 
 // restoreComparison is the progress of this run.
@@ -29,7 +30,7 @@ type restoreComparison struct {
 	backupLineages map[wire.GroupID]uint64
 }
 
-func newRestoreComparison(restoredGroups []report) restoreComparison {
+func newRestoreComparison(restoredGroups []catalogstate.Report) restoreComparison {
 	c := restoreComparison{backupLineages: map[wire.GroupID]uint64{}}
 	for i := range restoredGroups {
 		c.backupLineages[restoredGroups[i].Group] = restoredGroups[i].Lineage
@@ -80,7 +81,7 @@ func (a *Agent) maintainStoredRestoreComparison() {
 		for i := range a.stored.RestoredGroups {
 			hosts = append(hosts, a.stored.RestoredGroups[i].ListHosts()...)
 		}
-		a.rememberHosts(sortHosts(hosts)) // so that the catalog records them, and they can be declared lost
+		a.rememberHosts(catalogstate.SortHosts(hosts)) // so that the catalog records them, and they can be declared lost
 		a.registry.update(func(content *registryContent) { content.RestoreComparison = &storedRestoreComparison{} })
 	case !hasUncompared && isStored && a.host.IsVerified:
 		a.registry.update(func(content *registryContent) { content.RestoreComparison = nil })
@@ -94,8 +95,8 @@ func (a *Agent) listUncomparedHosts() []wire.HostID {
 		return nil
 	}
 	peers := a.registry.getPeers()
-	return slices.DeleteFunc(sortHosts(append(a.listKnownHosts(), a.stored.KnownHosts.listHosts()...)), func(host wire.HostID) bool {
-		return host == a.self || stored.AnsweredHosts.hasHost(host) || peers[host].Exclusion != Exclusion{} ||
+	return slices.DeleteFunc(catalogstate.SortHosts(append(a.listKnownHosts(), a.stored.KnownHosts.ListHosts()...)), func(host wire.HostID) bool {
+		return host == a.self || stored.AnsweredHosts.HasHost(host) || peers[host].Exclusion != catalogstate.Exclusion{} ||
 			slices.Contains(a.revokedHosts, host)
 	})
 }
@@ -143,7 +144,7 @@ func (a *Agent) storeRestoreComparison(host wire.HostID, received *surveyAnswer)
 		return
 	}
 	a.registry.update(func(*registryContent) {
-		stored.AnsweredHosts = mergeRanges(stored.AnsweredHosts, []hostRange{{host, host}})
+		stored.AnsweredHosts = catalogstate.MergeRanges(stored.AnsweredHosts, []catalogstate.HostRange{{host, host}})
 	})
 	for i, id := range slices.Concat(answer.ForeignGroups, answer.MovedGroups) {
 		r := a.replicas.byID[id]
@@ -152,7 +153,7 @@ func (a *Agent) storeRestoreComparison(host wire.HostID, received *surveyAnswer)
 		}
 		// A host that is a member in neither backup does not need the group's latest one.
 		isConflicting := c.backupLineages[id] == c.lineages[id] && (i < len(answer.ForeignGroups) || r.summary.Latest.HasHost(host))
-		if isConflicting || slices.Contains(describeMembership(r.summary.Latest, false).Voters, host) {
+		if isConflicting || slices.Contains(catalogstate.DescribeMembership(r.summary.Latest, false).Voters, host) {
 			a.storeRestoreConflict(r)
 		}
 	}

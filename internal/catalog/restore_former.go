@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -34,7 +35,7 @@ type formerGroupAnswer struct {
 	VoterSets [][]wire.HostID `json:"voter_sets,omitempty"`
 }
 
-func (r *GroupRecord) buildFormerGroupRequest() *formerGroupRequest {
+func buildFormerGroupRequest(r *catalogstate.GroupRecord) *formerGroupRequest {
 	return &formerGroupRequest{Group: r.ID, Lineages: r.DestroyedLineages, Term: r.Term}
 }
 
@@ -64,12 +65,12 @@ func (a *Agent) maintainFormerVoters(r *replica, action replicaAction) {
 	stored, isStored := a.stored.FormerVoters[r.id]
 	switch record := r.record; {
 	case record == nil:
-	case record.State == GroupCreated:
+	case record.State == catalogstate.GroupCreated:
 		if isStored && record.Generation >= stored.Generation {
 			a.registry.update(func(content *registryContent) { delete(content.FormerVoters, r.id) })
 		}
 	case action == replicaDeleteDestroyed && len(record.FormerVoters) > 0:
-		sets := a.describeFormerGroup(record.buildFormerGroupRequest()).VoterSets
+		sets := a.describeFormerGroup(buildFormerGroupRequest(record)).VoterSets
 		slices.SortFunc(sets, slices.Compare)
 		sets = slices.DeleteFunc(slices.CompactFunc(sets, slices.Equal), func(voters []wire.HostID) bool {
 			return slices.Equal(voters, record.FormerVoters)
@@ -131,7 +132,7 @@ func (c *formerGroupCheck) storeAnswer(host wire.HostID, answer *formerGroupAnsw
 
 // advanceFormerGroupCheck reports whether call may use the id of record. Otherwise it ends call, or schedules its next
 // exchange and says what it is waiting for.
-func (a *Agent) advanceFormerGroupCheck(call *Call, record *GroupRecord) (hasPassed bool) {
+func (a *Agent) advanceFormerGroupCheck(call *Call, record *catalogstate.GroupRecord) (hasPassed bool) {
 	c := call.formerGroup
 	if len(record.FormerVoters) == 0 {
 		return true
@@ -143,7 +144,7 @@ func (a *Agent) advanceFormerGroupCheck(call *Call, record *GroupRecord) (hasPas
 	if c.answers == nil || !slices.Equal(c.request.Lineages, record.DestroyedLineages) {
 		*c = formerGroupCheck{
 			voters: c.voters, skippedHosts: c.skippedHosts, isUnattended: c.isUnattended,
-			request: *record.buildFormerGroupRequest(),
+			request: *buildFormerGroupRequest(record),
 			answers: map[wire.HostID]*formerGroupAnswer{}, namedVoters: slices.Clone(record.FormerVoters),
 		}
 	}
@@ -175,7 +176,7 @@ func (a *Agent) surveyFormerGroup(c *formerGroupCheck, recordedVoters []wire.Hos
 		}
 	}
 	for host, record := range a.client.hosts {
-		if record.isIncluded() && c.answers[host] == nil {
+		if record.IsIncluded() && c.answers[host] == nil {
 			silent = append(silent, host)
 		}
 	}
@@ -184,14 +185,14 @@ func (a *Agent) surveyFormerGroup(c *formerGroupCheck, recordedVoters []wire.Hos
 			a.send(host, &message{IsNotice: true})
 		}
 	}
-	asked := sortHosts(slices.Concat(silent, withLog, slices.Concat(voterSets...)))
+	asked := catalogstate.SortHosts(slices.Concat(silent, withLog, slices.Concat(voterSets...)))
 	a.advanceSurvey(&c.survey, asked, surveyRequest{FormerGroup: &c.request})
 	for _, former := range voterSets {
 		if err = a.checkFormerVoters(former, slices.Concat(informed, withLog)); err != nil && !c.isUnattended {
 			return a.hasWaitedSince(c.survey.startedAt, 1), err
 		}
 	}
-	silent = slices.DeleteFunc(sortHosts(silent), func(host wire.HostID) bool { return slices.Contains(c.skippedHosts, host) })
+	silent = slices.DeleteFunc(catalogstate.SortHosts(silent), func(host wire.HostID) bool { return slices.Contains(c.skippedHosts, host) })
 	if len(silent) > 0 {
 		return false, fmt.Errorf("hosts %v do not answer, and the previous group with this id may have moved to them; start "+
 			"them, run `termraft hosts declare-lost`, or list those that never had the group in SkippedHosts "+
@@ -211,7 +212,7 @@ func (a *Agent) surveyFormerGroup(c *formerGroupCheck, recordedVoters []wire.Hos
 func (a *Agent) checkFormerVoters(former, informed []wire.HostID) error {
 	uninformed := slices.DeleteFunc(slices.Clone(former), func(voter wire.HostID) bool {
 		state := a.client.hosts[voter].State
-		return slices.Contains(informed, voter) || state == HostLost || state == HostDecommissioned
+		return slices.Contains(informed, voter) || state == catalogstate.HostLost || state == catalogstate.HostDecommissioned
 	})
 	if len(uninformed) > len(former)/2 {
 		return fmt.Errorf("hosts %v are a majority of the group that was destroyed by force, and could still run it; "+

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -35,7 +36,7 @@ func TestFormerGroupCheckNeedsACurrentAnswerFromEveryHost(t *testing.T) {
 func TestRestoreComparisonWaitsForEveryHostOfTheBackup(t *testing.T) {
 	agent := newFillFixture(t, 2).agents[1]
 	agent.host.IsVerified = true
-	agent.stored.RestoredGroups = []report{{Group: 1, Members: Members{Voters: []wire.HostID{9}}}}
+	agent.stored.RestoredGroups = []catalogstate.Report{{Group: 1, Members: catalogstate.Members{Voters: []wire.HostID{9}}}}
 	agent.ensureReplica(testGroupID).summary = loop.ReplicaSummary{IsRestoreUncompared: true, Latest: &wire.Membership{Lineage: 1}}
 	for range 2 {
 		agent.advanceRestoreComparison()
@@ -49,21 +50,21 @@ func TestRestoreComparisonWaitsForEveryHostOfTheBackup(t *testing.T) {
 func TestEnrollmentCreatesNoMissingGroup(t *testing.T) {
 	for name, test := range map[string]struct {
 		omissions     storage.Omissions
-		expectedState GroupState
+		expectedState catalogstate.GroupState
 	}{
-		"omitted id":      {storage.Omissions{Groups: []wire.GroupID{testGroupID}, MinTerm: 5}, GroupDestroyed},
-		"incomplete list": {storage.Omissions{IsIncomplete: true}, GroupDestroyed},
-		"unused id":       {storage.Omissions{Groups: []wire.GroupID{testGroupID + 1}, MinTerm: 5}, GroupCreated},
+		"omitted id":      {storage.Omissions{Groups: []wire.GroupID{testGroupID}, MinTerm: 5}, catalogstate.GroupDestroyed},
+		"incomplete list": {storage.Omissions{IsIncomplete: true}, catalogstate.GroupDestroyed},
+		"unused id":       {storage.Omissions{Groups: []wire.GroupID{testGroupID + 1}, MinTerm: 5}, catalogstate.GroupCreated},
 	} {
 		f := newFillFixture(t, 1)
 		f.startAgent(t, 1, &wire.HostState{Registry: EncodeRestoredRegistry(1, nil, test.omissions)})
 		f.runExchanges(1, 1, 1, 1)
 		// The commands of the fixture have no rules.
-		f.applyCommand(&command{HasUnlistedGroups: f.agents[1].stored.HasUnlistedGroups, versioning: f.agents[1].getVersioning()})
-		f.applyCommand(&command{Enrollments: []Enrollment{{
+		f.applyCommand(&catalogstate.Command{HasUnlistedGroups: f.agents[1].stored.HasUnlistedGroups, Versioning: f.agents[1].getVersioning()})
+		f.applyCommand(&catalogstate.Command{Enrollments: []catalogstate.Enrollment{{
 			Group: testGroupID, Host: 1, Replica: 1, Voters: []wire.HostID{1}, JoinedAt: f.agents[1].stored.JoinedAt,
 		}}})
-		if state := f.state.getGroup(testGroupID).State; state != test.expectedState {
+		if state := f.state.ReadGroup(testGroupID).State; state != test.expectedState {
 			t.Errorf("%s: the state is %d, expected %d", name, state, test.expectedState)
 		}
 	}

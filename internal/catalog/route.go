@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (a *Agent) listMembers() []wire.HostID {
 	for _, host := range a.listInitializedHosts() {
 		members = append(members, a.getContact(host).catalog.Voters...)
 	}
-	return slices.DeleteFunc(sortHosts(members), func(host wire.HostID) bool { return host == a.self })
+	return slices.DeleteFunc(catalogstate.SortHosts(members), func(host wire.HostID) bool { return host == a.self })
 }
 
 // selectServer returns the host to ask, or zero if this host knows of no catalog.
@@ -71,7 +72,7 @@ func (a *Agent) selectServer() (server wire.HostID, isForwarder bool) {
 // selectFirstMember prefers the configured members, to which a starting host has a connection already.
 func (a *Agent) selectFirstMember(members []wire.HostID) wire.HostID {
 	configured := slices.DeleteFunc(slices.Clone(members), func(host wire.HostID) bool {
-		return !a.getTree().configuredHosts.hasHost(host)
+		return !a.getTree().configuredHosts.HasHost(host)
 	})
 	if len(configured) > 0 {
 		members = configured
@@ -146,7 +147,7 @@ func (a *Agent) isOneOfManyCallers() bool {
 		return false
 	case forwarderCount > 0 && forwarderCount <= 1+substituteCount:
 		return false // it replaces a host at the top of the tree, whose whole subtree would wait with it
-	case a.stored.IsNew && slices.ContainsFunc(members, func(host wire.HostID) bool { return !t.configuredHosts.hasHost(host) }):
+	case a.stored.IsNew && slices.ContainsFunc(members, func(host wire.HostID) bool { return !t.configuredHosts.HasHost(host) }):
 		return true
 	}
 	return len(hostTree{hosts: t.latestHosts, fanout: t.fanout}.listForwarders(a.self)) > 0

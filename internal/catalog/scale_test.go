@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -16,19 +17,19 @@ func newLargeFixture(t *testing.T) (*fillFixture, *Agent) {
 	f := newFillFixture(t, 1)
 	f.finishExchanges()
 	for host := wire.HostID(2); host <= largeHostCount; host++ {
-		f.registerHost(host, HostSettings{Address: "first"})
+		f.registerHost(host, catalogstate.HostSettings{Address: "first"})
 	}
 	f.finishExchanges()
 	return f, f.agents[1]
 }
 
-func (f *fillFixture) registerHost(host wire.HostID, settings HostSettings) {
-	f.applyCommand(&command{Host: host, Registration: &registration{HostSettings: settings, Version: f.state.Version}})
+func (f *fillFixture) registerHost(host wire.HostID, settings catalogstate.HostSettings) {
+	f.applyCommand(&catalogstate.Command{Host: host, Registration: &catalogstate.Registration{HostSettings: settings, Version: f.state.Version}})
 }
 
 func TestHostOfALargeClusterStoresFewRecordsButNamesEveryHost(t *testing.T) {
 	f, agent := newLargeFixture(t)
-	state := &wire.HostState{Incarnation: wire.InheritedIncarnation, Registry: encodeJSON(agent.stored)}
+	state := &wire.HostState{Incarnation: wire.InheritedIncarnation, Registry: catalogstate.EncodeJSON(agent.stored)}
 	if len(state.Registry) > 2<<10 {
 		t.Errorf("the registry has %d bytes, expected at most 2 KiB", len(state.Registry))
 	}
@@ -54,14 +55,14 @@ func TestHostOfALargeClusterLearnsAddressesAndExclusions(t *testing.T) {
 		}
 	}
 	epoch := f.state.Epoch
-	if f.registerHost(700, HostSettings{Address: "first", Zone: "east"}); f.state.Epoch != epoch {
+	if f.registerHost(700, catalogstate.HostSettings{Address: "first", Zone: "east"}); f.state.Epoch != epoch {
 		t.Error("a new zone has raised the epoch")
 	}
 	assertAddresses()
 	agent.HandleUnreachable(agent.now, 700, wire.RefusalError{})
 	assertAddresses("first")
-	f.registerHost(700, HostSettings{Address: "second"})
-	f.applyCommand(&command{Actions: []action{{Kind: actionDecommission, Host: 701}}})
+	f.registerHost(700, catalogstate.HostSettings{Address: "second"})
+	f.applyCommand(&catalogstate.Command{Actions: []catalogstate.Action{{Kind: catalogstate.ActionDecommission, Host: 701}}})
 	assertAddresses("second")
 	if !agent.registry.IsDecommissioned(701) {
 		t.Error("host 701 is not known to be decommissioned")
@@ -69,9 +70,9 @@ func TestHostOfALargeClusterLearnsAddressesAndExclusions(t *testing.T) {
 }
 
 func TestHostSetMergesAdjacentAndOverlappingRanges(t *testing.T) {
-	set := mergeRanges(newHostSet([]wire.HostID{math.MaxUint64, 4, 2, 2, 6}), hostSet{{1, 3}})
+	set := catalogstate.MergeRanges(catalogstate.NewHostSet([]wire.HostID{math.MaxUint64, 4, 2, 2, 6}), catalogstate.HostSet{{1, 3}})
 	expected := []wire.HostID{1, 2, 3, 4, 6, math.MaxUint64}
-	if len(set) != 3 || !slices.Equal(set.listHosts(), expected) {
+	if len(set) != 3 || !slices.Equal(set.ListHosts(), expected) {
 		t.Errorf("the set is %v, expected three ranges with hosts %v", set, expected)
 	}
 }

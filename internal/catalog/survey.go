@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -64,7 +65,7 @@ type surveyAnswer struct {
 // contact is the latest that the agent has heard from, or about, one host.
 type contact struct {
 	incarnation            uint64
-	catalog                Members
+	catalog                catalogstate.Members
 	answer                 surveyAnswer
 	heardAt, unreachableAt time.Duration
 	refusal                string // of the last failed handshake
@@ -116,7 +117,7 @@ func (a *Agent) listContacts(predicate func(*contact) bool) (hosts []wire.HostID
 			hosts = append(hosts, host)
 		}
 	}
-	return sortHosts(hosts)
+	return catalogstate.SortHosts(hosts)
 }
 
 // isRunning reports whether c has answered the latest rounds of a survey.
@@ -182,8 +183,8 @@ func (s *surveys) allocateID() uint64 {
 
 func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	m := &message{SurveyAnswer: &surveyAnswer{ID: request.ID, HasDiskFault: a.host.HasDiskFault}}
-	m.SurveyAnswer.Rules = currentRules
-	if version := a.config.Settings.MaxProtocolVersion; version > currentRules {
+	m.SurveyAnswer.Rules = catalogstate.CurrentRules
+	if version := a.config.Settings.MaxProtocolVersion; version > catalogstate.CurrentRules {
 		m.SurveyAnswer.MaxProtocolVersion = version
 	}
 	if a.getContact(from).incarnation == 0 {

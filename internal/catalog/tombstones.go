@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -22,7 +23,7 @@ const compactionDivisor = 8
 // isDeleted reports whether the group is destroyed, and the host has at most a tombstone of it.
 func (r *replica) isDeleted() bool {
 	isTombstone := r.summary.IsTombstone && r.summary.Group == nil && r.summary.EmptyID != 0
-	return r.record != nil && r.record.State == GroupDestroyed && (isTombstone || !r.isStored)
+	return r.record != nil && r.record.State == catalogstate.GroupDestroyed && (isTombstone || !r.isStored)
 }
 
 // maintainDestruction stores with a tombstone whether its group is destroyed, and repeats the destruction in a catalog
@@ -32,13 +33,13 @@ func (a *Agent) maintainDestruction(r *replica) {
 	summary, record := &r.summary, r.record
 	switch {
 	case record == nil:
-	case record.State == GroupDestroyed && summary.IsTombstone && !summary.IsDestroyed:
+	case record.State == catalogstate.GroupDestroyed && summary.IsTombstone && !summary.IsDestroyed:
 		a.environment.PostEvent(loop.SetDestroyed{ID: r.id, IsDestroyed: true})
-	case record.State != GroupCreated || !summary.IsDestroyed:
+	case record.State != catalogstate.GroupCreated || !summary.IsDestroyed:
 	case record.Lineage != 0:
 		a.environment.PostEvent(loop.SetDestroyed{ID: r.id})
 	case summary.IsTombstone && !a.client.isCollectingHostReports && (r.destruction == nil || r.destruction.isDone):
-		r.destruction = a.startAction(record.buildAction(actionDestroy))
+		r.destruction = a.startAction(record.BuildAction(catalogstate.ActionDestroy))
 		r.destruction.isRoutine = true
 	}
 }
@@ -74,7 +75,7 @@ func (a *Agent) buildReplica(id wire.GroupID) *replica {
 			ID: id, IsTombstone: true, IsDestroyed: true, EmptyID: stored.emptyID, EmptyTerm: stored.emptyTerm,
 		}
 		r.isStored = true
-		r.record = &GroupRecord{ID: id, State: GroupDestroyed, Members: Members{Term: stored.recordTerm}}
+		r.record = &catalogstate.GroupRecord{ID: id, State: catalogstate.GroupDestroyed, Members: catalogstate.Members{Term: stored.recordTerm}}
 	}
 	return r
 }

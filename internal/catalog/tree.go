@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -23,27 +24,27 @@ const (
 
 // hostTree numbers hosts in preorder. A subtree is a range of ids, so a rack of consecutive ids orphans few hosts.
 type hostTree struct {
-	hosts  hostSet
+	hosts  catalogstate.HostSet
 	fanout int
 }
 
 // listForwarders returns the hosts through which host can reach the catalog, in order of preference: its parent, its
 // first siblings, and then the same for each ancestor. A host at the top of the tree has none.
 func (t hostTree) listForwarders(host wire.HostID) (forwarders []wire.HostID) {
-	rank, isListed := t.hosts.findRank(host)
+	rank, isListed := t.hosts.FindRank(host)
 	if !isListed {
 		return nil
 	}
 	subtreeSize := 1
-	for hostCount := t.hosts.countHosts(); subtreeSize*t.fanout < hostCount; {
+	for hostCount := t.hosts.CountHosts(); subtreeSize*t.fanout < hostCount; {
 		subtreeSize = subtreeSize*t.fanout + 1
 	}
 	for node := rank / subtreeSize * subtreeSize; node != rank; {
-		level, firstChild := []wire.HostID{t.hosts.getHost(node)}, node+1
+		level, firstChild := []wire.HostID{t.hosts.GetHost(node)}, node+1
 		subtreeSize /= t.fanout
 		childIndex := (rank - firstChild) / subtreeSize
 		for i := range min(childIndex, substituteCount) {
-			level = append(level, t.hosts.getHost(firstChild+i*subtreeSize))
+			level = append(level, t.hosts.GetHost(firstChild+i*subtreeSize))
 		}
 		forwarders = append(level, forwarders...)
 		node = firstChild + childIndex*subtreeSize
@@ -55,9 +56,9 @@ func (t hostTree) listForwarders(host wire.HostID) (forwarders []wire.HostID) {
 type treeCache struct {
 	hostTree
 	ownForwarders   []wire.HostID
-	configuredHosts hostSet
+	configuredHosts catalogstate.HostSet
 	// latestHosts follows from knownHosts at epoch, and last changed at changedAt. The tree has lacked it since outdatedAt.
-	latestHosts, knownHosts hostSet
+	latestHosts, knownHosts catalogstate.HostSet
 	epoch                   uint64
 	changedAt, outdatedAt   time.Duration
 }
@@ -69,7 +70,7 @@ const stableTimeouts, maxOutdatedTimeouts = 4, 60
 func (a *Agent) getTree() *treeCache {
 	t, timeout := &a.tree, a.config.ElectionTimeout
 	if t.hosts == nil {
-		t.configuredHosts = newHostSet(slices.AppendSeq([]wire.HostID{a.self}, maps.Keys(a.registry.config.Peers)))
+		t.configuredHosts = catalogstate.NewHostSet(slices.AppendSeq([]wire.HostID{a.self}, maps.Keys(a.registry.config.Peers)))
 	}
 	if t.hosts == nil || t.epoch != a.stored.Epoch || !slices.Equal(t.knownHosts, a.stored.KnownHosts) {
 		a.updateLatestHosts()
@@ -93,7 +94,7 @@ func (a *Agent) updateLatestHosts() {
 	}
 	t.epoch = a.stored.Epoch
 	t.knownHosts = a.stored.KnownHosts
-	hosts := mergeRanges(t.configuredHosts, t.knownHosts).subtract(newHostSet(decommissioned))
+	hosts := catalogstate.MergeRanges(t.configuredHosts, t.knownHosts).Subtract(catalogstate.NewHostSet(decommissioned))
 	if slices.Equal(t.hosts, t.latestHosts) {
 		t.outdatedAt = a.now
 	}
@@ -153,12 +154,12 @@ func (a *Agent) findRelay(host wire.HostID) wire.HostID {
 		return 0
 	}
 	for _, relay := range a.getTree().listForwarders(host) {
-		record, c := a.server.state.getHost(relay), a.surveys.contacts[relay]
+		record, c := a.server.state.GetHost(relay), a.surveys.contacts[relay]
 		switch {
 		case relay == a.self:
 			return 0
 		case c != nil && c.unreachableAt > c.heardAt && a.now < c.unreachableAt+routeReviewTimeouts*a.config.ElectionTimeout:
-		case record.State == HostActive && record.Availability != placement.Silent && record.Availability != placement.Dead:
+		case record.State == catalogstate.HostActive && record.Availability != placement.Silent && record.Availability != placement.Dead:
 			return relay
 		}
 	}
@@ -168,7 +169,7 @@ func (a *Agent) findRelay(host wire.HostID) wire.HostID {
 // findRegisteredAddress returns an address that other hosts may be told, so on a copy none of the original.
 func (a *Agent) findRegisteredAddress(host wire.HostID) string {
 	if a.server.state != nil {
-		if address := a.server.state.getHost(host).Address; address != "" && !a.registry.MayLeadToOriginal(host, address) {
+		if address := a.server.state.GetHost(host).Address; address != "" && !a.registry.MayLeadToOriginal(host, address) {
 			return address
 		}
 	}

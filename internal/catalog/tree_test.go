@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,7 +15,7 @@ func TestTreeBoundsTheChildrenAndTheDepth(t *testing.T) {
 		for i := range wire.HostID(hostCount) {
 			hosts = append(hosts, 1+i+i/100*7) // several ranges
 		}
-		tree := hostTree{hosts: newHostSet(hosts), fanout: DefaultFanout}
+		tree := hostTree{hosts: catalogstate.NewHostSet(hosts), fanout: DefaultFanout}
 		childCounts, depths, maxDepth := map[wire.HostID]int{}, map[wire.HostID]int{}, 0
 		for _, host := range hosts {
 			var parent wire.HostID
@@ -45,15 +46,15 @@ func TestHostSetSubtractionMatchesASlice(t *testing.T) {
 		for range random.IntN(30) {
 			hosts = append(hosts, 1+wire.HostID(random.IntN(20)))
 		}
-		return sortHosts(hosts)
+		return catalogstate.SortHosts(hosts)
 	}
 	for range 1000 {
-		hosts, removed := drawHosts(), newHostSet(drawHosts())
-		actual := newHostSet(hosts).subtract(removed)
+		hosts, removed := drawHosts(), catalogstate.NewHostSet(drawHosts())
+		actual := catalogstate.NewHostSet(hosts).Subtract(removed)
 		expected := slices.DeleteFunc(slices.Clone(hosts), func(host wire.HostID) bool {
-			return slices.Contains(removed.listHosts(), host)
+			return slices.Contains(removed.ListHosts(), host)
 		})
-		if !slices.Equal(actual, newHostSet(expected)) || slices.ContainsFunc(expected, removed.hasHost) {
+		if !slices.Equal(actual, catalogstate.NewHostSet(expected)) || slices.ContainsFunc(expected, removed.HasHost) {
 			t.Fatalf("%v without %v is %v, expected %v", hosts, removed, actual, expected)
 		}
 	}

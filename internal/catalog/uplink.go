@@ -212,7 +212,7 @@ func (a *Agent) estimateCallerCount() int {
 	if a.client.registeredRevision == 0 {
 		return maxCallerCount
 	}
-	return min(a.stored.KnownHosts.countHosts(), maxCallerCount)
+	return min(a.stored.KnownHosts.CountHosts(), maxCallerCount)
 }
 
 func (a *Agent) isUplinkFailing() bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -17,16 +18,6 @@ const silentVoterTimeouts, silentLearnerTimeouts = 60, 3
 
 // voterReviewDelayPerHost keeps the registrations of a large cluster from each causing a plan over all hosts.
 const voterReviewDelayPerHost = 10 * time.Microsecond
-
-// voterCandidate is what the choice of the catalog's voters knows about one host.
-type voterCandidate struct {
-	host wire.HostID
-	zone string
-	// hasReplicas says that the host votes in a group. Any other may be a spare that is switched off without notice, or
-	// a lost host that has yet to be emptied, so the catalog moves to it only if its last voter is being decommissioned.
-	hasReplicas                              bool
-	isActive, isSilent, mustLeave, isLeaving bool
-}
 
 // planner is the state of the catalog's leader.
 type planner struct {
@@ -70,11 +61,11 @@ func (a *Agent) maintainCatalogVoters() {
 			silences: map[wire.HostID]silenceObservation{}, storage: map[wire.HostID]storageObservation{},
 		}
 	}
-	stamp, version := s.state.getProgress()
+	stamp, version := s.state.GetProgress()
 	isPeriodic := a.isDue(p.nextAt)
 	if isPeriodic {
 		p.nextAt = a.scheduleStep(voterReviewInterval.ToDuration(a.config.ElectionTimeout))
-		for _, host := range listAwaitedHosts(a.client.hosts) {
+		for _, host := range catalogstate.ListAwaitedHosts(a.client.hosts) {
 			a.send(host, &message{IsNotice: true})
 		}
 		a.contactPastMembers(view.Membership)
@@ -90,7 +81,7 @@ func (a *Agent) maintainCatalogVoters() {
 	}
 	p.view = view
 	p.version = version
-	candidates := s.state.listVoterCandidates()
+	candidates := s.state.ListVoterCandidates()
 	p.reviewAt = a.now + time.Duration(len(candidates))*voterReviewDelayPerHost
 	a.markSilentHosts(view, candidates)
 	if change, isDue := planVoterChange(view.Membership, candidates); isDue {
@@ -110,7 +101,7 @@ func (a *Agent) hasReportedReplicas() bool {
 // contactPastMembers tells former members where the catalog is. One that is recovered, or emptied and initialized, may
 // know no current host, and would begin a second catalog.
 func (a *Agent) contactPastMembers(current *wire.Membership) {
-	for _, host := range a.server.state.listPastMembers() {
+	for _, host := range a.server.state.ListPastMembers() {
 		if !current.HasHost(host) && len(a.registry.GetAddresses(host)) > 0 {
 			a.environment.Redial(host) // a backoff could outlast contactTimeouts
 			a.sendSurvey(host, surveyRequest{})
@@ -128,13 +119,13 @@ func (a *Agent) observeStorage(view *task.View) {
 	reported := a.collectPresence(true).Silent
 	for i := range view.Progress {
 		host, matchIndex := view.Progress[i].Host, view.Progress[i].MatchIndex.Load()
-		if matchIndex != a.planner.storage[host].matchIndex || matchIndex >= highestIndex || !reported.hasHost(host) {
+		if matchIndex != a.planner.storage[host].matchIndex || matchIndex >= highestIndex || !reported.HasHost(host) {
 			a.planner.storage[host] = storageObservation{matchIndex: matchIndex, workedAt: a.now}
 		}
 	}
 }
 
-func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
+func (a *Agent) markSilentHosts(view *task.View, candidates []catalogstate.VoterCandidate) {
 	p, timeout := &a.planner, a.config.ElectionTimeout
 	a.observeStorage(view)
 	for i := range view.Progress {
@@ -151,26 +142,26 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []voterCandidate) {
 	}
 	for i := range candidates {
 		c := &candidates[i]
-		silence, wasSilent := p.silences[c.host]
-		c.isSilent = wasSilent && a.registry.hasAdmitted(c.host, silence.process) && a.now-silence.observedAt < silentVoterTimeouts*timeout
+		silence, wasSilent := p.silences[c.Host]
+		c.IsSilent = wasSilent && a.registry.hasAdmitted(c.Host, silence.process) && a.now-silence.observedAt < silentVoterTimeouts*timeout
 	}
 }
 
 // planVoterChange returns the next change that brings the catalog to maxVoterCount voters. The planner chooses them as
 // for any managed group. Unlike those, the catalog shrinks if a voter that must go has no replacement.
-func planVoterChange(membership *wire.Membership, candidates []voterCandidate) (wire.MembershipChange, bool) {
-	members := describeMembership(membership, false)
+func planVoterChange(membership *wire.Membership, candidates []catalogstate.VoterCandidate) (wire.MembershipChange, bool) {
+	members := catalogstate.DescribeMembership(membership, false)
 	view := &placement.View{Groups: []placement.Group{{Voters: members.Voters, VoterCount: maxVoterCount}}}
 	var uselessVoter wire.HostID
 	for _, c := range candidates {
-		if members.hasLearner(c.host) && (c.isSilent || c.mustLeave) {
-			return wire.MembershipChange{Kind: wire.ChangeRemove, Host: c.host}, true
+		if members.HasLearner(c.Host) && (c.IsSilent || c.MustLeave) {
+			return wire.MembershipChange{Kind: wire.ChangeRemove, Host: c.Host}, true
 		}
-		if slices.Contains(members.Voters, c.host) && (c.mustLeave || c.isSilent && !c.hasReplicas) {
-			uselessVoter = cmp.Or(uselessVoter, c.host)
+		if slices.Contains(members.Voters, c.Host) && (c.MustLeave || c.IsSilent && !c.HasReplicas) {
+			uselessVoter = cmp.Or(uselessVoter, c.Host)
 		}
 		view.Hosts = append(view.Hosts, placement.Host{
-			ID: c.host, Zone: c.zone, AcceptsReplicas: c.hasReplicas && c.isActive, IsLeaving: c.mustLeave || c.isSilent,
+			ID: c.Host, Zone: c.Zone, AcceptsReplicas: c.HasReplicas && c.IsActive, IsLeaving: c.MustLeave || c.IsSilent,
 		})
 	}
 	if len(members.Learners) > 0 {
@@ -179,10 +170,12 @@ func planVoterChange(membership *wire.Membership, candidates []voterCandidate) (
 	if moves := placement.ListRequiredMoves(view); len(moves) > 0 {
 		return buildChange(moves[0]), true
 	}
-	isSuccessor := func(c voterCandidate) bool { return c.isActive && !c.isSilent && !c.mustLeave }
-	isLastLeaving := func(c voterCandidate) bool { return c.isLeaving && c.host == uselessVoter && len(members.Voters) == 1 }
+	isSuccessor := func(c catalogstate.VoterCandidate) bool { return c.IsActive && !c.IsSilent && !c.MustLeave }
+	isLastLeaving := func(c catalogstate.VoterCandidate) bool {
+		return c.IsLeaving && c.Host == uselessVoter && len(members.Voters) == 1
+	}
 	if i := slices.IndexFunc(candidates, isSuccessor); i >= 0 && slices.ContainsFunc(candidates, isLastLeaving) {
-		return buildChange(placement.Move{Add: candidates[i].host, Remove: uselessVoter}), true
+		return buildChange(placement.Move{Add: candidates[i].Host, Remove: uselessVoter}), true
 	}
 	return buildChange(placement.Move{Remove: uselessVoter}), uselessVoter != 0 && len(members.Voters) > 1
 }

@@ -4,12 +4,13 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // parseHosts reads one word for each host, from host 1: its role (V for a voter, L for a learner, or -), its zone, and
 // the flags s (silent), m (must leave), e (has no replicas) and w (awaited).
-func parseHosts(text string) (membership wire.Membership, candidates []voterCandidate) {
+func parseHosts(text string) (membership wire.Membership, candidates []catalogstate.VoterCandidate) {
 	for i, word := range strings.Fields(text) {
 		host, flags := wire.HostID(i+1), word[2:]
 		switch word[0] {
@@ -18,9 +19,9 @@ func parseHosts(text string) (membership wire.Membership, candidates []voterCand
 		case 'L':
 			membership.Learners = append(membership.Learners, wire.Learner{Host: host})
 		}
-		candidates = append(candidates, voterCandidate{
-			host: host, zone: word[1:2], isSilent: strings.Contains(flags, "s"), mustLeave: strings.Contains(flags, "m"),
-			hasReplicas: !strings.Contains(flags, "e"), isActive: !strings.Contains(flags, "w"),
+		candidates = append(candidates, catalogstate.VoterCandidate{
+			Host: host, Zone: word[1:2], IsSilent: strings.Contains(flags, "s"), MustLeave: strings.Contains(flags, "m"),
+			HasReplicas: !strings.Contains(flags, "e"), IsActive: !strings.Contains(flags, "w"),
 		})
 	}
 	return membership, candidates

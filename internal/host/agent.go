@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -44,7 +45,7 @@ func (h *Host) GetProtocolVersions() transport.VersionRange {
 
 func (h *Host) startAgent(stored *wire.StoredHost) {
 	h.Agent.Start(h.Engine, catalog.NewAgent(catalog.Config{
-		Settings: catalog.HostSettings{
+		Settings: catalogstate.HostSettings{
 			Address: h.config.getAdvertisedAddress(), Zone: h.config.Zone, Metadata: maps.Clone(h.config.Metadata),
 			MaxProtocolVersion: h.GetProtocolVersions().Max, StartsGroups: h.config.NewUnknownReplica != nil,
 			IsSpare: h.config.IsSpare,
@@ -58,7 +59,7 @@ func (h *Host) startAgent(stored *wire.StoredHost) {
 type AgentCall func(*catalog.Agent) *catalog.Call
 
 // CallAgent runs the call that begin starts, until it ends, ctx is done or the host closes.
-func (h *Host) CallAgent(ctx context.Context, begin AgentCall) ([]*catalog.GroupRecord, error) {
+func (h *Host) CallAgent(ctx context.Context, begin AgentCall) ([]*catalogstate.GroupRecord, error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -88,7 +89,7 @@ func (e *agentEnvironment) Submit(handle *task.Group, call *request.Request) {
 }
 
 // StartCatalog implements catalog.Environment.
-func (e *agentEnvironment) StartCatalog(state *catalog.State) *task.Group {
+func (e *agentEnvironment) StartCatalog(state *catalogstate.State) *task.Group {
 	replica := e.config.NewCatalogReplica(state)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/backup"
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/pull"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -41,7 +42,7 @@ func (h *Host) getIncarnation() (incarnation uint64) {
 }
 
 // DescribeBackupGroup returns what a backup needs of the catalog's record.
-func DescribeBackupGroup(record *catalog.GroupRecord) backup.Group {
+func DescribeBackupGroup(record *catalogstate.GroupRecord) backup.Group {
 	return backup.Group{
 		ListedGroup: storage.ListedGroup{ID: record.ID, VoterCount: record.VoterCount}, PinnedAt: record.PinnedAt,
 		Hosts: record.ListHosts(), Predecessors: backup.Predecessors{IsKnown: true, Lineages: record.DestroyedLineages},
@@ -83,9 +84,9 @@ func (c backupCluster) LocateGroup(ctx context.Context, id wire.GroupID) (backup
 	switch {
 	case err != nil:
 		return backup.Group{}, err
-	case records[0].State == catalog.GroupDestroyed || len(records[0].DestroyedLineages) > 0 && records[0].Lineage == 0:
+	case records[0].State == catalogstate.GroupDestroyed || len(records[0].DestroyedLineages) > 0 && records[0].Lineage == 0:
 		return backup.Group{}, backup.ErrDestroyed
-	case records[0].State != catalog.GroupCreated:
+	case records[0].State != catalogstate.GroupCreated:
 		return backup.Group{}, errors.New("the catalog has no record of the group")
 	}
 	return DescribeBackupGroup(records[0]), nil

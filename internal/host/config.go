@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -51,7 +51,7 @@ type Config struct {
 	ChangeStreamBytes, MaxEventBytes         int
 
 	// NewCatalogReplica returns a replica of the catalog that applies to state.
-	NewCatalogReplica func(state *catalog.State) *Replica
+	NewCatalogReplica func(state *catalogstate.State) *Replica
 	// NewUnknownReplica, if set, returns the replica to start for a group that does not run here, or nil.
 	NewUnknownReplica func(id wire.GroupID) (*Replica, error)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -51,7 +52,7 @@ func (h *Host) partitionQuarantinedGroups(groups []wal.QuarantinedGroup) (releas
 		isRedundant := view != nil && !wire.HasTermJump(view.Term, group.Highest.Term)
 		isReleased := h.isRefilled(group) || isRedundant && continuesLog(group, view.Membership.Lineage, view.Term)
 		if !isReleased && lookupErr == nil {
-			var record *catalog.GroupRecord
+			var record *catalogstate.GroupRecord
 			if record, lookupErr = h.readQuarantinedRecord(group.ID); lookupErr == nil {
 				// An empty replica does not know its leader's lineage.
 				isReleased = h.isMovedOrDestroyed(group, record) ||
@@ -120,7 +121,7 @@ func (h *Host) isRefilled(group wal.QuarantinedGroup) bool {
 		continuesLog(group, membership.Lineage, view.Term)
 }
 
-func (h *Host) readQuarantinedRecord(id wire.GroupID) (*catalog.GroupRecord, error) {
+func (h *Host) readQuarantinedRecord(id wire.GroupID) (*catalogstate.GroupRecord, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), quarantineLookupTimeout.ToDuration(h.config.ElectionTimeout))
 	defer cancel()
 	records, err := h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
@@ -137,8 +138,8 @@ func (h *Host) readQuarantinedRecord(id wire.GroupID) (*catalog.GroupRecord, err
 
 // isMovedOrDestroyed reports whether record says that the group is destroyed, or has committed a membership without this
 // host that the quarantined log does not pass.
-func (h *Host) isMovedOrDestroyed(group wal.QuarantinedGroup, record *catalog.GroupRecord) bool {
-	if slices.Contains(record.DestroyedLineages, group.Lineage) || group.Lineage == 0 && record.State == catalog.GroupDestroyed {
+func (h *Host) isMovedOrDestroyed(group wal.QuarantinedGroup, record *catalogstate.GroupRecord) bool {
+	if slices.Contains(record.DestroyedLineages, group.Lineage) || group.Lineage == 0 && record.State == catalogstate.GroupDestroyed {
 		return true
 	}
 	return record.Index != 0 && !group.Highest.IsNewerThan(wire.Position{Index: record.Index, Term: record.Term}) &&

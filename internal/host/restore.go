@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -78,7 +79,7 @@ func (h *Host) checkBackupLineage(ctx context.Context, header *storage.BackupHea
 		return err
 	}
 	record, lineage := records[0], staged.Snapshot.Membership.Lineage
-	if record.HasHadLineage(lineage) || record.State == catalog.GroupCreated && record.Replicas == nil { // the latter gets ErrGroupExists
+	if record.HasHadLineage(lineage) || record.State == catalogstate.GroupCreated && record.Replicas == nil { // the latter gets ErrGroupExists
 		return nil
 	}
 	return newOtherClusterError(fmt.Errorf("the backup may be of another cluster with the id %q: the catalog has no record "+
@@ -111,7 +112,7 @@ func (h *Host) RestoreGroup(
 	ctx context.Context, staged *storage.StagedGroup, voters, skippedHosts []wire.HostID, isKept func(wire.HostID) bool, usedTerm uint64,
 ) error {
 	minTerm, err := storage.ComputeRecoveryTerm(staged.SourceTerm, staged.CreatedAt, usedTerm)
-	var records []*catalog.GroupRecord
+	var records []*catalogstate.GroupRecord
 	if err == nil {
 		records, err = h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
 			return agent.RestoreGroup(catalog.RestoreRequest{

@@ -2,11 +2,11 @@ package main
 
 var capacityDefects = []defect{
 	{
-		"capacity ignores the size of a group", "catalog/placement_record.go",
+		"capacity ignores the size of a group", "catalog/catalogstate/placement_record.go",
 		"max(group.ReplicaBytes, condition.GetReplicaBytes(r.ID))", "0",
 	},
 	{
-		"capacity gives the same space twice", "catalog/placement_record.go",
+		"capacity gives the same space twice", "catalog/catalogstate/placement_record.go",
 		"chargeUnreportedReplicas(view, conditions)\n", "\n",
 	},
 	{"capacity keeps no margin", "placement/condition.go", "availableBytes - c.MarginBytes", "availableBytes"},
@@ -17,7 +17,7 @@ var capacityDefects = []defect{
 	},
 	{"capacity keeps a crashing host", "catalog/condition.go", "fault = placement.Crashing", "fault = placement.Live"},
 	{"capacity finds no run stable", "catalog/condition.go", "a.startedAt+stableTime", "a.startedAt+100*stableTime"},
-	{"capacity repeats a late report", "catalog/state_placement.go", "p.ConditionVersion <= reported.Since", "true"},
+	{"capacity repeats a late report", "catalog/catalogstate/state_placement.go", "p.ConditionVersion <= reported.Since", "true"},
 	{"capacity reports no halted replica", "loop/condition.go", "halted = append(halted, id)", ""},
 	{
 		"capacity removes a voter beside a halted one", "catalog/placement_moves.go",

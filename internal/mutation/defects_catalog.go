@@ -36,24 +36,24 @@ var catalogDefects = []defect{
 	},
 
 	// Creation and destruction.
-	{"created group accepts enrollments", "catalog/state_groups.go", " || record.State != GroupPending ||", " ||"},
-	{"enrollment ignores the generation", "catalog/state_groups.go", " || record.Generation != enrollment.Generation", ""},
+	{"created group accepts enrollments", "catalog/catalogstate/state_groups.go", " || record.State != GroupPending ||", " ||"},
+	{"enrollment ignores the generation", "catalog/catalogstate/state_groups.go", " || record.Generation != enrollment.Generation", ""},
 	{"any replica stores entry 1", "raft/creation.go", " && membership.HasVoter(r.getSelf())", ""},
 	{"entry 1 is stored over a log", "raft/creation.go", "r.log.last == 0 && membership", "membership"},
 	{"deletion keeps the replica id", "raft/replica.go", "Tombstone: true", "Tombstone: true, Replica: r.state.Replica"},
-	{"entry 1 is handed out for ever", "catalog/state_groups.go", "record.Replicas = nil", ""},
+	{"entry 1 is handed out for ever", "catalog/catalogstate/state_groups.go", "record.Replicas = nil", ""},
 	{"destruction commits no final entry", "catalog/operations_group.go", "case isForced ||", "case true ||"},
 	{"proposals follow the final entry", "raft/commit.go", " || r.leadership.isDestroying", ""},
-	{"destruction is unconditional", "catalog/state.go", "a.matches(&record)", "true"},
+	{"destruction is unconditional", "catalog/catalogstate/state.go", "a.matches(&record)", "true"},
 	{
 		"final entry ignores the lineage", "catalog/operations_group.go",
 		" && r.summary.Latest.Lineage == destroy.Lineage", "",
 	},
-	{"creation is unconditional", "catalog/state_groups.go", "!a.matches(&previous)", "false"},
+	{"creation is unconditional", "catalog/catalogstate/state_groups.go", "!a.matches(&previous)", "false"},
 	{"offered id is deleted with a destroyed log", "catalog/reconcile.go", ", a.listOfferedIDs(r)...", ""},
-	{"action ignores the generation", "catalog/state_groups.go", "a.Generation == record.Generation && ", ""},
+	{"action ignores the generation", "catalog/catalogstate/state_groups.go", "a.Generation == record.Generation && ", ""},
 	{
-		"terms restart with the id", "catalog/state_groups.go",
+		"terms restart with the id", "catalog/catalogstate/state_groups.go",
 		"max(previous.Term+storage.RecoveryIncrement, previous.MinTerm, a.MinTerm)",
 		"min(previous.Term, storage.RecoveryIncrement)",
 	},
@@ -79,12 +79,12 @@ var catalogDefects = []defect{
 	{"apply target outlasts its lineage", "raft/follower.go", " || r.applyTargetLineage != f.lineage", ""},
 
 	// The fill.
-	{"new catalog is not filled", "catalog/state_hosts.go", "s.IsCollectingHostReports = needsReconstruction(s.Lineage)", ""},
+	{"new catalog is not filled", "catalog/catalogstate/state_hosts.go", "s.IsCollectingHostReports = NeedsReconstruction(s.Lineage)", ""},
 	{
-		"lost host starts no round", "catalog/state_hosts.go",
+		"lost host starts no round", "catalog/catalogstate/state_hosts.go",
 		"s.putHost(id, record)\n\ts.beginRound()", "s.putHost(id, record)",
 	},
-	{"declaration covers a later directory", "catalog/state.go", "s.Hosts[a.Host].Version == a.Generation", "true"},
+	{"declaration covers a later directory", "catalog/catalogstate/state.go", "s.Hosts[a.Host].Version == a.Generation", "true"},
 	{"lost host is accepted", "catalog/registry_handshake.go", "!g.IsNew &&", "false &&"},
 	{"report precedes the durable binding", "catalog/uplink.go", " && a.host.DurableRevision >= c.requiredRevision", ""},
 	{
@@ -97,7 +97,7 @@ var catalogDefects = []defect{
 	{"report omits the memberships", "catalog/client_hosts.go", "a.listKnownHosts()", "a.registry.ListContacts()"},
 	{"report omits the previous members", "catalog/agent.go", "a.rememberHosts(members.ListHosts())", ""},
 	{"report omits the host table", "catalog/client_hosts.go", "a.rememberHostSet(received.KnownHosts)", ""},
-	{"inventory omits its replica's table", "catalog/inventory.go", "a.rememberHosts(a.server.state.listHosts())", ""},
+	{"inventory omits its replica's table", "catalog/inventory.go", "a.rememberHosts(a.server.state.ListHosts())", ""},
 	{"report omits all earlier catalogs", "catalog/client_hosts.go", "if host != a.self", "if false"},
 	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},
 

@@ -13,7 +13,7 @@ var controlDefects = []defect{
 	{"operator's call waits for forwarders", "catalog/route.go", "a.hasOperatorCall() || ", ""},
 	{"many callers retry like a few", "catalog/uplink.go", "minSharedServerBackoff.ToDuration(a.config.ElectionTimeout) << min(max(a.client.failureCount-1, 0), 4)", "a.config.ElectionTimeout / 2"},
 	{"report of silent hosts stays at the previous server", "catalog/poll.go", "len(p.sent.Silent) > 0", "false"},
-	{"listing misses a change of availability", "catalog/state_placement.go", "s.storeHost(id, record)", "s.Hosts[id] = record"},
+	{"listing misses a change of availability", "catalog/catalogstate/state_placement.go", "s.storeHost(id, record)", "s.Hosts[id] = record"},
 	{"forwarded answer loses the known hosts", "catalog/message.go", "m.KnownHosts, false", "nil, false"},
 	{"catalog delta hides a destroyed group", "catalog/catalog_delta.go", "a.replicas.byID[id] != nil", "id == 0"},
 	{"catalog replica is deleted before the rollback check", "catalog/catalog_replica.go", "if a.host.IsVerified {", "if true {"},

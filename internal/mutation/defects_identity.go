@@ -19,7 +19,7 @@ var identityDefects = []defect{
 	{"rebuild ignores a majority", "catalog/rebuild.go", "if hasCatalogMajority(answers) {", "if false {"},
 	{"rebuild counts a vote with a new id", "catalog/rebuild.go", "answers[voter.Host].Replica != voter.Replica", "answers[voter.Host].Replica == 0"},
 	{"rebuild uses the caller's copy", "catalog/rebuild.go", "version.IsNewerThan(newest) || version == newest", "version.IsNewerThan(newest)"},
-	{"rebuild imports nothing", "catalog/state.go", "s.applyImport(c.Import)", ""},
+	{"rebuild imports nothing", "catalog/catalogstate/state.go", "s.applyImport(c.Import)", ""},
 	{"rebuild announces before the import", "catalog/catalog_replica.go", " && !a.isRebuildUnfinished()", ""},
 	{"rebuild forgets the saved copy", "catalog/rebuild_bootstrap.go", "cmp.Or(a.stored.SavedCatalog, &savedCatalog{})", "cmp.Or(&savedCatalog{})"},
 }
@@ -68,7 +68,7 @@ var wholeHostDefects = []defect{
 	{"majority with new ids is promoted at once", "raft/membership.go", " || !r.hasQuorumSinceReplacement()", ""},
 	{"empty host joins half of its Peers", "peer/incarnation.go", "2*configuredMemberCount > ", "2*configuredMemberCount >= "},
 	{"empty host joins a sole voter", "peer/incarnation.go", "&& memberCount > 1", "&& memberCount > 0"},
-	{"empty host ignores lost Peers", "catalog/joining.go", "peer.State == HostLost && ", "false && "},
+	{"empty host ignores lost Peers", "catalog/joining.go", "peer.State == catalogstate.HostLost && ", "false && "},
 	{"empty host ignores an invitation", "catalog/joining.go", " && m.Survey.IsInvitation", " && false"},
 	{"recovery invites no learner", "catalog/invitation.go", "\ta.inviteRecoveredLearners()", ""},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},

@@ -7,8 +7,8 @@ var placementDefects = []defect{
 		"if move.Add == 0 {", "if move.Remove != 0 {",
 	},
 	{"pin is dropped by the next membership", "raft/membership.go", "PinnedAt:  r.membership.PinnedAt, ", ""},
-	{"pin is ignored by the catalog", "catalog/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.Target = nil"},
-	{"pin keeps the requested voters", "catalog/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.VoterCount = 0"},
+	{"pin is ignored by the catalog", "catalog/catalogstate/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.Target = nil"},
+	{"pin keeps the requested voters", "catalog/catalogstate/placement_record.go", "r.VoterCount, r.Target = 0, nil", "r.VoterCount = 0"},
 	{"pin needs a change of members", "raft/membership.go", "next.PinnedAt == r.membership.PinnedAt && ", ""},
 	{"pin voids a later placement", "catalog/placement_barrier.go", " && !b.answer.PinnedAt.IsNewerThan(record.PinnedAt)", ""},
 	{"placement requests a move once", "catalog/placement_moves.go", "(isNew || shouldRepeat)", "isNew"},
@@ -17,13 +17,13 @@ var placementDefects = []defect{
 		"counts.incoming[move.Add] < limit", "true",
 	},
 	{"placement keeps a silent voter", "catalog/placement_moves.go", " && !a.keepsSilentVoter(view, change)", ""},
-	{"placement repeats a late request", "catalog/state_placement.go", " || record.PlacementVersion > a.Since", ""},
-	{"placement repeats a canceled decommission", "catalog/state.go", "s.Hosts[a.Host].LeavingVersion <= a.Since", "true"},
+	{"placement repeats a late request", "catalog/catalogstate/state_placement.go", " || record.PlacementVersion > a.Since", ""},
+	{"placement repeats a canceled decommission", "catalog/catalogstate/state.go", "s.Hosts[a.Host].LeavingVersion <= a.Since", "true"},
 	{
-		"placement decommissions a destination", "catalog/placement_record.go",
+		"placement decommissions a destination", "catalog/catalogstate/placement_record.go",
 		" || r.Move != nil && r.Move.Add == host", "",
 	},
-	{"placement decommissions a member", "catalog/state_hosts.go", "case s.isHostNeeded(id):", "case false:"},
+	{"placement decommissions a member", "catalog/catalogstate/state_hosts.go", "case s.isHostNeeded(id):", "case false:"},
 	{
 		"placement deletes a replica that has returned", "loop/delete.go",
 		"event.RemovedAt == nil || ", "true || ",
@@ -45,7 +45,7 @@ var placementDefects = []defect{
 		"a.now-h.progressAt >= stallTimeout<<max(h.stallCount, cancellationCount)", "false",
 	},
 	{
-		"placement keeps a failed initial voter", "catalog/placement_record.go",
+		"placement keeps a failed initial voter", "catalog/catalogstate/placement_record.go",
 		"return !isDestination[host]", "return false",
 	},
 }

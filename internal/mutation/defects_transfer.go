@@ -9,5 +9,5 @@ var transferDefects = []defect{
 	{"staged snapshot is discarded without the data directory", "loop/state_machine.go", "r.raft.GetTerm() == 0,", "false,"},
 	{"unnamed staged snapshot is kept", "loop/database.go", "l.discardUnnamedSnapshots(r)", ""},
 	{"restored group begins empty", "catalog/lifecycle.go", " && record.RestoringHost == 0", ""},
-	{"restored group is reported before it is durable", "catalog/state_groups.go", "reported.Term < r.Term:", "false:"},
+	{"restored group is reported before it is durable", "catalog/catalogstate/state_groups.go", "reported.Term < r.Term:", "false:"},
 }

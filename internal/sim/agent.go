@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -57,7 +58,7 @@ func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	if err != nil {
 		w.fail("recovery", "host %d cannot read its registry: %v", h.id, err)
 	}
-	settings := catalog.HostSettings{Address: formatAddress(h.id), Zone: h.getZone(), StartsGroups: true}
+	settings := catalogstate.HostSettings{Address: formatAddress(h.id), Zone: h.getZone(), StartsGroups: true}
 	a.agent = catalog.NewAgent(catalog.Config{
 		Settings: settings, ElectionTimeout: w.settings.electionTimeout, Random: w.newRandom(),
 		Registry: a.registry, Environment: a, DeadHostTimeout: w.settings.deadHostTimeout, Fanout: w.settings.fanout,
@@ -125,7 +126,7 @@ func (a *agentRunner) Submit(group *task.Group, call *request.Request) {
 }
 
 // StartCatalog implements catalog.Environment.
-func (a *agentRunner) StartCatalog(state *catalog.State) *task.Group {
+func (a *agentRunner) StartCatalog(state *catalogstate.State) *task.Group {
 	r := a.process.startGroup(a.process.host.cluster.catalog)
 	r.machine.StateMachine = &catalogMachine{State: state, replica: r}
 	r.machine.Hasher = state

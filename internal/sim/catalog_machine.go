@@ -6,21 +6,21 @@ import (
 	"encoding/json"
 	"errors"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // catalogMachine is the production state machine of the catalog, observed by the checker.
 type catalogMachine struct {
-	*catalog.State
+	*catalogstate.State
 	replica *replica
 }
 
 // catalogContent is the part of the catalog's snapshot that the checker reads.
 type catalogContent struct {
-	IsCollectingHostReports bool                                 `json:"filling"`
-	Hosts                   map[wire.HostID]catalog.HostRecord   `json:"hosts"`
-	Groups                  map[wire.GroupID]catalog.GroupRecord `json:"-"`
+	IsCollectingHostReports bool                                      `json:"filling"`
+	Hosts                   map[wire.HostID]catalogstate.HostRecord   `json:"hosts"`
+	Groups                  map[wire.GroupID]catalogstate.GroupRecord `json:"-"`
 }
 
 // Apply implements apply.StateMachine.
@@ -73,13 +73,13 @@ func (m *catalogMachine) encodeState() []byte {
 func (m *catalogMachine) readContent() (content catalogContent) {
 	var snapshot struct {
 		Header []byte
-		Groups []catalog.GroupRecord
+		Groups []catalogstate.GroupRecord
 	}
 	err := gob.NewDecoder(bytes.NewReader(m.encodeState())).Decode(&snapshot)
 	if err = errors.Join(err, json.Unmarshal(snapshot.Header, &content)); err != nil {
 		m.replica.process.host.world.fail("catalog", "decode the state: %v", err)
 	}
-	content.Groups = map[wire.GroupID]catalog.GroupRecord{}
+	content.Groups = map[wire.GroupID]catalogstate.GroupRecord{}
 	for _, record := range snapshot.Groups {
 		content.Groups[record.ID] = record
 	}

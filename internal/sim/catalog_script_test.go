@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -52,7 +53,7 @@ func (s *script) requireDeclaration(id, lost wire.HostID) {
 
 func (s *script) getIncarnation(id wire.HostID) uint64 { return s.getHost(id).process.incarnation }
 
-func (s *script) getRecord() catalog.GroupRecord {
+func (s *script) getRecord() catalogstate.GroupRecord {
 	s.waitUntil(3*electionTimeout, "a leader of the catalog", func() bool { return s.findLeader(s.catalog) != nil })
 	return s.readCatalog().Groups[s.group.id]
 }

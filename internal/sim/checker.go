@@ -3,7 +3,7 @@ package sim
 import (
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -19,7 +19,7 @@ type groupRecord struct {
 	requestedVoters [][]wire.HostID
 	operation       groupOperation
 	// moves holds every move that a catalog has committed.
-	moves []catalog.RecordedMove
+	moves []catalogstate.RecordedMove
 	pins  pinHistory
 
 	// The embedded record is that of the current lineage. The lineage zero stands for an empty log.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -15,7 +15,7 @@ func (m *catalogMachine) recordPlacement() {
 	w, content := m.replica.process.host.world, m.readContent()
 	for _, g := range w.groups {
 		record := content.Groups[g.id]
-		if record.State == catalog.GroupPending && len(record.RequestedVoters) == record.VoterCount {
+		if record.State == catalogstate.GroupPending && len(record.RequestedVoters) == record.VoterCount {
 			g.requestedVoters = append(g.requestedVoters, record.RequestedVoters)
 		}
 		if record.Move != nil && !slices.Contains(g.moves, *record.Move) {
@@ -66,7 +66,7 @@ func findBegunMove(g *groupRecord, previous, next *wire.Membership) placement.Mo
 }
 
 func (g *groupRecord) hasRecordedMove(previous *wire.Membership, expected placement.Move) bool {
-	return slices.ContainsFunc(g.moves, func(move catalog.RecordedMove) bool {
+	return slices.ContainsFunc(g.moves, func(move catalogstate.RecordedMove) bool {
 		return move.Index == previous.Position.Index && move.Add == expected.Add && move.Remove == expected.Remove
 	})
 }
@@ -95,22 +95,22 @@ func (l *lineageRecord) mayVote(voter wire.Member) bool {
 
 // findUnsettledPlacement describes what the placement job or a host has yet to do, or returns "".
 func (w *world) findUnsettledPlacement(content *catalogContent) string {
-	var hosts []catalog.HostRecord
+	var hosts []catalogstate.HostRecord
 	for _, id := range slices.Sorted(maps.Keys(content.Hosts)) {
 		hosts = append(hosts, content.Hosts[id])
 	}
-	var records []*catalog.GroupRecord
+	var records []*catalogstate.GroupRecord
 	for _, g := range w.groups {
 		if record, exists := content.Groups[g.id]; exists {
 			records = append(records, &record)
 		}
 	}
-	plan := placement.MakePlan(catalog.BuildView(hosts, records))
+	plan := placement.MakePlan(catalogstate.BuildView(hosts, records))
 	for i, record := range hosts {
 		// The learner of a group that has lost its majority never catches up.
-		isExcused := record.Availability == placement.Stalled && slices.ContainsFunc(records, func(r *catalog.GroupRecord) bool {
+		isExcused := record.Availability == placement.Stalled && slices.ContainsFunc(records, func(r *catalogstate.GroupRecord) bool {
 			isDestination := r.Move != nil && r.Move.Add == record.ID || slices.Contains(r.Others, record.ID)
-			return isDestination && r.State == catalog.GroupCreated && !w.hasIntactMajority(w.getGroup(r.ID))
+			return isDestination && r.State == catalogstate.GroupCreated && !w.hasIntactMajority(w.getGroup(r.ID))
 		})
 		// Such a group cannot leave a host either, whatever the plan says, nor rule out a recorded move to it.
 		isImmovable := func(g *groupRecord) bool {

@@ -1,13 +1,13 @@
 package sim
 
-import "github.com/lorimer-scheduling/termraft/internal/catalog"
+import "github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 
 // moveInterruptionRate is the probability that the destination of a move fails before it has caught up.
 const moveInterruptionRate = 0.25
 
 // interruptMove may take the destination of a new move away, about when the group first reaches it, for long enough that
 // the catalog cancels the move. Faults at random times rarely hit that interval.
-func (w *world) interruptMove(move *catalog.RecordedMove) {
+func (w *world) interruptMove(move *catalogstate.RecordedMove) {
 	s := &w.settings
 	if move.Add == 0 || len(s.faultKinds) == 0 || s.isGraceful || !w.canInjectFault() || !w.drawChance(moveInterruptionRate) {
 		return

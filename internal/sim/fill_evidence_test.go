@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func TestCatalogOfAnEmptyBootstrapHostIsFinalizedAfterARestore(t *testing.T) {
 		})
 		s.healNetwork()
 		s.waitUntil(5*electionTimeout, "the registration of host 1", func() bool {
-			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[1].State == catalog.HostActive
+			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[1].State == catalogstate.HostActive
 		})
 		s.waitUntil(2*electionTimeout, "the finalization on host 3", s.getHost(3).process.runner.registry.IsProtocol6Finalized)
 		replication.stop()
@@ -67,7 +67,7 @@ func TestRestoredHostReportsPastEmptyForwarders(t *testing.T) {
 		injectClusterRestore(s.getHost(1), 0)
 		s.require(s.incarnation == wire.InheritedIncarnation, "the cluster was not restored")
 		s.waitUntil(30*electionTimeout, "the end of the fill", func() bool {
-			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[11].State == catalog.HostActive && !s.readCatalog().IsCollectingHostReports
+			return s.findLeader(s.catalog) != nil && s.readCatalog().Hosts[11].State == catalogstate.HostActive && !s.readCatalog().IsCollectingHostReports
 		})
 	})
 }

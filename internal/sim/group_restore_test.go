@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -41,7 +42,7 @@ func (r *groupRestore) scheduleAttempt() {
 	})
 }
 
-func (r *groupRestore) storeBackup(record *catalog.GroupRecord) {
+func (r *groupRestore) storeBackup(record *catalogstate.GroupRecord) {
 	reader, err := storage.NewBackupReader(bytes.NewReader(r.backup))
 	r.require(err == nil, "read the backup: %v", err)
 	staged, err := r.host.process.storage.StageGroup(reader, record.ID, 0, r.random.Uint64()|1)

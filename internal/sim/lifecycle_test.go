@@ -4,11 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func (s *script) getCatalogState(id wire.HostID) *catalog.State {
+func (s *script) getCatalogState(id wire.HostID) *catalogstate.State {
 	return s.getHost(id).getReplica(s.catalog).machine.StateMachine.(*catalogMachine).State
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -48,7 +49,7 @@ func (w *world) declareEmptiedHostsLost() {
 		return
 	}
 	for _, h := range w.hosts {
-		if h.detached == nil && h.hasNewDirectory() && w.readCatalog().Hosts[h.id].State == catalog.HostAwaited {
+		if h.detached == nil && h.hasNewDirectory() && w.readCatalog().Hosts[h.id].State == catalogstate.HostAwaited {
 			w.operator.nextDeclarationAt = w.now + operatorTimeouts*w.settings.electionTimeout
 			w.operator.declaredHosts = append(w.operator.declaredHosts, h)
 			begin := func(a *catalog.Agent) *catalog.Call { return a.DeclareHostLost(h.id) }
@@ -130,7 +131,7 @@ func (w *world) createForgottenGroups() {
 	content := w.readCatalog()
 	for _, g := range w.groups {
 		record, exists := content.Groups[g.id]
-		if !g.startsOnDemand && !content.IsCollectingHostReports && (!exists || record.State == catalog.GroupPending && record.RequestID == 0) {
+		if !g.startsOnDemand && !content.IsCollectingHostReports && (!exists || record.State == catalogstate.GroupPending && record.RequestID == 0) {
 			w.createGroup(g, g.initialVoters)
 		}
 	}
@@ -152,7 +153,7 @@ func (w *world) findUnfinishedOperation() string {
 	content := w.readCatalog()
 	for _, h := range w.hosts {
 		state := content.Hosts[h.id].State
-		if !h.isDecommissioned && (state != catalog.HostActive || content.IsCollectingHostReports || !h.isInitialized) {
+		if !h.isDecommissioned && (state != catalogstate.HostActive || content.IsCollectingHostReports || !h.isInitialized) {
 			return fmt.Sprintf("host %d has state %q; initialized: %v; filling: %v",
 				h.id, state, h.isInitialized, content.IsCollectingHostReports)
 		}
@@ -160,7 +161,7 @@ func (w *world) findUnfinishedOperation() string {
 	for _, g := range w.groups {
 		record, exists := content.Groups[g.id]
 		// Nothing creates a forgotten group again, unless a program has initial voters for it.
-		if !exists && (!g.startsOnDemand || !w.hasFilledCatalog()) || record.State == catalog.GroupPending {
+		if !exists && (!g.startsOnDemand || !w.hasFilledCatalog()) || record.State == catalogstate.GroupPending {
 			return fmt.Sprintf("group %d has not been created: %+v", g.id, record)
 		}
 		g.followRecord(&record)
@@ -180,7 +181,7 @@ func (w *world) readCatalog() catalogContent {
 }
 
 // followRecord makes the lineage of record the one that must commit, if it has not done so yet.
-func (g *groupRecord) followRecord(record *catalog.GroupRecord) {
+func (g *groupRecord) followRecord(record *catalogstate.GroupRecord) {
 	l := g.getLineage(record.Lineage)
 	if g.isLive() || l.getCommit() > 0 {
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func (s *script) requireDestroyedRecord() {
 	s.runFor(3 * electionTimeout)
 	s.dropUnknownCatalog() // an abandoned one may have drawn the higher lineage
 	record := s.getRecord()
-	s.require(record.State == catalog.GroupDestroyed, "the rebuilt catalog has %+v, expected a destroyed group", record)
+	s.require(record.State == catalogstate.GroupDestroyed, "the rebuilt catalog has %+v, expected a destroyed group", record)
 	s.require(len(record.DestroyedLineages) > 0, "the rebuilt catalog has %+v, expected its destroyed lineage", record)
 }
 
@@ -126,7 +127,7 @@ func TestEmptyRebuiltCatalogAwaitsAHostThatFailsAfterTheInventory(t *testing.T) 
 		s.loseHosts(1, 2, 3, 4, 5)
 		s.schedule(2*electionTimeout, func() { s.crashHosts(7) })
 		s.requireRebuild(6, 1, 2, 3, 4, 5)
-		s.require(s.readCatalog().Hosts[7].State == catalog.HostAwaited, "the fill does not wait for host 7")
+		s.require(s.readCatalog().Hosts[7].State == catalogstate.HostAwaited, "the fill does not wait for host 7")
 		s.getHost(6).process.runner.registry.SetAddress(7, formatAddress(7))
 		s.emptyLostHosts()
 	})
@@ -141,7 +142,7 @@ func TestFirstCatalogAwaitsAHostThatOnlyAMembershipNames(t *testing.T) {
 			s.removeAddress(id, 2)
 		}
 		s.runFor(6 * electionTimeout)
-		s.require(s.readCatalog().Hosts[2].State == catalog.HostAwaited, "the fill does not wait for host 2")
+		s.require(s.readCatalog().Hosts[2].State == catalogstate.HostAwaited, "the fill does not wait for host 2")
 		for _, id := range others {
 			s.getHost(id).process.runner.registry.SetAddress(2, formatAddress(2))
 		}

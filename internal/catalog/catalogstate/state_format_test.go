@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ func TestStoredSnapshotKeepsEveryField(t *testing.T) {
 	if err := json.Unmarshal(storedRecord, &expected); err != nil {
 		t.Fatal(err)
 	}
-	state := newState(func() {})
+	state := NewState(func() {})
 	if err := state.Restore(bytes.NewReader(storedSnapshot)); err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -19,7 +19,7 @@ func (s *State) putHost(id wire.HostID, record HostRecord) {
 		previous = HostRecord{State: HostActive, HostSettings: record.HostSettings}
 		i, _ := slices.BinarySearch(s.hostIDs, id)
 		s.hostIDs = slices.Insert(s.hostIDs, i, id)
-		s.hostSet = mergeRanges(s.hostSet, []hostRange{{id, id}})
+		s.hostSet = MergeRanges(s.hostSet, []HostRange{{id, id}})
 		s.Epoch = s.Version
 	}
 	if record.differsForPeers(&previous) {
@@ -54,9 +54,9 @@ func (s *State) setVacated(id wire.HostID, isVacated bool) {
 
 // beginLineage handles the first command of a new or recovered catalog. Unless the cluster is new too, the catalog may
 // lack groups, so every host must report again.
-func (s *State) beginLineage(c *command) {
+func (s *State) beginLineage(c *Command) {
 	s.Lineage = c.CatalogLineage
-	s.IsCollectingHostReports = needsReconstruction(s.Lineage)
+	s.IsCollectingHostReports = NeedsReconstruction(s.Lineage)
 	if !s.IsCollectingHostReports {
 		return
 	}
@@ -89,7 +89,7 @@ func (s *State) beginRound() {
 	}
 }
 
-func (s *State) applyRegistration(id wire.HostID, r *registration) {
+func (s *State) applyRegistration(id wire.HostID, r *Registration) {
 	record := s.Hosts[id]
 	isOutdated := r.Version < s.RoundVersion
 	isNewDirectory := record.SeenByLineage != s.Lineage || r.JoinedAt != record.JoinedAt
@@ -129,7 +129,7 @@ func (s *State) mergeNamedHost(named *HostRecord) {
 		record.State = named.State
 	}
 	record.Address = cmp.Or(record.Address, named.Address)
-	record.merge(named.Exclusion)
+	record.Merge(named.Exclusion)
 	if record.differsForPeers(&previous) {
 		s.putHost(named.ID, record)
 	}
@@ -138,13 +138,14 @@ func (s *State) mergeNamedHost(named *HostRecord) {
 	}
 }
 
-func listAwaitedHosts(records map[wire.HostID]HostRecord) (hosts []wire.HostID) {
+// ListAwaitedHosts returns the ascending ids of the records with the state HostAwaited.
+func ListAwaitedHosts(records map[wire.HostID]HostRecord) (hosts []wire.HostID) {
 	for id, record := range records {
 		if record.State == HostAwaited {
 			hosts = append(hosts, id)
 		}
 	}
-	return sortHosts(hosts)
+	return SortHosts(hosts)
 }
 
 func (s *State) declareHostLost(id wire.HostID) {
@@ -178,17 +179,17 @@ func (s *State) decommissionHost(id wire.HostID, isCatalogMember bool) {
 
 // raiseMinProtocolVersion makes the highest version that all hosts speak the minimum.
 func (s *State) raiseMinProtocolVersion() {
-	if version := findCommonProtocolVersion(s.Hosts); version > s.MinProtocolVersion {
+	if version := FindCommonProtocolVersion(s.Hosts); version > s.MinProtocolVersion {
 		s.MinProtocolVersion = version
 		s.Epoch = s.Version
 	}
 }
 
-// findCommonProtocolVersion returns the highest version that all included hosts speak, or zero if there are none.
-func findCommonProtocolVersion(records map[wire.HostID]HostRecord) uint64 {
+// FindCommonProtocolVersion returns the highest version that all included hosts speak, or zero if there are none.
+func FindCommonProtocolVersion(records map[wire.HostID]HostRecord) uint64 {
 	version := uint64(math.MaxUint64)
 	for _, record := range records {
-		if record.isIncluded() {
+		if record.IsIncluded() {
 			version = min(version, record.MaxProtocolVersion)
 		}
 	}
@@ -198,5 +199,5 @@ func findCommonProtocolVersion(records map[wire.HostID]HostRecord) uint64 {
 	return version
 }
 
-// isIncluded reports whether the host is neither lost nor decommissioned.
-func (r *HostRecord) isIncluded() bool { return r.State == HostActive || r.State == HostAwaited }
+// IsIncluded reports whether the host is neither lost nor decommissioned.
+func (r *HostRecord) IsIncluded() bool { return r.State == HostActive || r.State == HostAwaited }

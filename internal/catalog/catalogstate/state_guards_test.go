@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"bytes"
@@ -9,24 +9,24 @@ import (
 )
 
 // applyCurrent applies c as the catalog of a finalized cluster does.
-func (f *stateFixture) applyCurrent(c *command) {
-	c.versioning = versioning{Rules: currentRules, FinalizedVersion: currentRules}
+func (f *stateFixture) applyCurrent(c *Command) {
+	c.Versioning = Versioning{Rules: CurrentRules, FinalizedVersion: CurrentRules}
 	f.applyCommand(c)
 }
 
-func (f *stateFixture) submitCurrent(a *action) {
-	f.applyCurrent(&command{Host: 1, Actions: []action{*a}})
+func (f *stateFixture) submitCurrent(a *Action) {
+	f.applyCurrent(&Command{Host: 1, Actions: []Action{*a}})
 }
 
 func (f *stateFixture) beginFill() {
-	f.applyCommand(&command{CatalogLineage: wire.MakeLineage(1, 0), CatalogHosts: []wire.HostID{1}})
+	f.applyCommand(&Command{CatalogLineage: wire.MakeLineage(1, 0), CatalogHosts: []wire.HostID{1}})
 }
 
 func (f *stateFixture) copyThroughSnapshot(t *testing.T) *stateFixture {
 	t.Helper()
 	var buffer bytes.Buffer
 	snapshot, _ := f.Snapshot()
-	restored := &stateFixture{State: newState(func() {})}
+	restored := &stateFixture{State: NewState(func() {})}
 	if _, err := snapshot.WriteTo(&buffer); err != nil {
 		t.Fatal(err)
 	}
@@ -40,8 +40,8 @@ func TestFillRefusesADecommissionAndTheDestructionOfAPendingGroup(t *testing.T) 
 	f := newStateFixture()
 	f.enrollHost(1, 11, 1, 2)
 	f.beginFill()
-	f.submitCurrent(&action{Kind: actionDecommission, Host: 3, Since: f.Version})
-	f.submitCurrent(f.getRecord().buildAction(actionDestroy))
+	f.submitCurrent(&Action{Kind: ActionDecommission, Host: 3, Since: f.Version})
+	f.submitCurrent(f.getRecord().BuildAction(ActionDestroy))
 	if host := f.Hosts[3]; host.IsDecommissioned || host.IsLeaving || f.getRecord().State != GroupPending {
 		t.Errorf("the host is %+v and the group %+v, expected no change", host, f.getRecord())
 	}
@@ -50,22 +50,22 @@ func TestFillRefusesADecommissionAndTheDestructionOfAPendingGroup(t *testing.T) 
 func TestCommandOfThePreviousReleaseKeepsItsEffectDuringAFill(t *testing.T) {
 	f := newStateFixture()
 	f.beginFill()
-	f.submitAction(&action{Kind: actionDecommission, Host: 3, Since: f.Version})
+	f.submitAction(&Action{Kind: ActionDecommission, Host: 3, Since: f.Version})
 	if !f.Hosts[3].IsDecommissioned {
 		t.Error("the command has another effect than on a replica of the previous release")
 	}
 }
 
 func TestExcludedHostBecomesNoInitialVoter(t *testing.T) {
-	for _, kind := range []actionKind{actionDecommission, actionDeclareLost} {
+	for _, kind := range []ActionKind{ActionDecommission, ActionDeclareLost} {
 		f := newStateFixture()
 		enrollHost := func(host wire.HostID) {
-			f.applyCurrent(&command{Host: host, Enrollments: []Enrollment{
+			f.applyCurrent(&Command{Host: host, Enrollments: []Enrollment{
 				{Group: testGroupID, Host: host, Replica: 11, Voters: []wire.HostID{1, 3}},
 			}})
 		}
 		enrollHost(3)
-		f.submitCurrent(&action{Kind: kind, Host: 3, Generation: f.Hosts[3].Version, Since: f.Version})
+		f.submitCurrent(&Action{Kind: kind, Host: 3, Generation: f.Hosts[3].Version, Since: f.Version})
 		enrollHost(3) // a delayed duplicate
 		enrollHost(1)
 		if record := f.getRecord(); record.State != GroupPending {
@@ -77,8 +77,8 @@ func TestExcludedHostBecomesNoInitialVoter(t *testing.T) {
 func TestDestinationOfAMoveThatNeverBeganHasDeparted(t *testing.T) {
 	f := newStateFixture()
 	f.reportMembers(Members{Lineage: 5, Index: 1, Term: 1, Voters: []wire.HostID{1}})
-	f.submitCurrent(&action{Kind: actionMove, Group: testGroupID, Move: placement.Move{Add: 2}, Since: f.Version})
-	f.applyCurrent(&command{Host: 1, Reports: []report{
+	f.submitCurrent(&Action{Kind: ActionMove, Group: testGroupID, Move: placement.Move{Add: 2}, Since: f.Version})
+	f.applyCurrent(&Command{Host: 1, Reports: []Report{
 		{Group: testGroupID, Members: Members{Lineage: 5, Index: 9, Term: 1, Voters: []wire.HostID{1}}},
 	}})
 	if record := f.getRecord(); record.Move != nil || len(record.Departed) != 1 || record.Departed[0] != 2 {
@@ -90,7 +90,7 @@ func TestDestinationOfAMoveThatNeverBeganHasDeparted(t *testing.T) {
 func TestRestoredReplicaAppliesTheNextLineageLikeTheOthers(t *testing.T) {
 	f := newStateFixture()
 	f.enrollHost(3, 11, 1, 3)
-	f.submitAction(&action{Kind: actionDecommission, Host: 3, Since: f.Version})
+	f.submitAction(&Action{Kind: ActionDecommission, Host: 3, Since: f.Version})
 	restored := f.copyThroughSnapshot(t)
 	f.beginFill()
 	restored.beginFill()
@@ -105,7 +105,7 @@ func TestHashFollowsTheStateOnceTheUpgradeIsFinalized(t *testing.T) {
 	if hash := f.HashState(); hash != 0 {
 		t.Errorf("the hash before the finalization is %x, expected 0", hash)
 	}
-	f.applyCurrent(&command{})
+	f.applyCurrent(&Command{})
 	f.HashState() // fills the cache
 	different := f.copyThroughSnapshot(t)
 	different.enrollHost(1, 12, 1, 2)

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"encoding/json"
@@ -19,7 +19,7 @@ type groupHashes struct {
 //
 // The apply worker calls it, and nothing else changes the state, so it needs no lock.
 func (s *State) HashState() uint64 {
-	if s.MinProtocolVersion < protocol5Rules {
+	if s.MinProtocolVersion < Protocol5Rules {
 		return 0
 	}
 	cache := &s.groupHashes
@@ -43,6 +43,6 @@ func (s *State) HashState() uint64 {
 // hashJSON gives an empty slice the hash of a nil one, into which a snapshot turns it, since both are omitted.
 func hashJSON[T stateContent | GroupRecord](value *T) uint64 {
 	hash := fnv.New64a()
-	_ = json.NewEncoder(hash).Encode(value) // see encodeJSON
+	_ = json.NewEncoder(hash).Encode(value) // see EncodeJSON
 	return hash.Sum64()
 }

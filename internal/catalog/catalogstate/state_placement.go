@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -48,7 +48,7 @@ func (s *State) awaitCondition(id wire.HostID) {
 }
 
 // applyCondition has no effect if the host has made another report after this one.
-func (s *State) applyCondition(id wire.HostID, reported *conditionReport) {
+func (s *State) applyCondition(id wire.HostID, reported *ConditionReport) {
 	s.updateHostPlacement(id, func(p *HostPlacement) {
 		if p.ConditionVersion <= reported.Since {
 			p.Condition = reported.Condition
@@ -84,7 +84,7 @@ func (s *State) dropTargetsWith(host wire.HostID) {
 	}
 }
 
-func (s *State) recommissionHost(a *action) {
+func (s *State) recommissionHost(a *Action) {
 	if s.Hosts[a.Host].LeavingVersion <= a.Since {
 		s.updateHostPlacement(a.Host, func(p *HostPlacement) {
 			p.IsLeaving = false
@@ -96,14 +96,14 @@ func (s *State) recommissionHost(a *action) {
 
 func (s *State) isHostNeeded(host wire.HostID) bool {
 	for id := range s.groupsByHost[host] {
-		if s.decodedGroups[id].needsHost(host) {
+		if s.decodedGroups[id].NeedsHost(host) {
 			return true
 		}
 	}
 	return false
 }
 
-func (s *State) placeGroup(a *action) {
+func (s *State) placeGroup(a *Action) {
 	record := s.getGroup(a.Group)
 	isLeaving := func(host wire.HostID) bool { return s.Hosts[host].IsLeaving || s.Hosts[host].IsDecommissioned }
 	if !a.matches(&record) || record.PlacementVersion > a.Since || slices.ContainsFunc(a.Voters, isLeaving) {
@@ -117,7 +117,7 @@ func (s *State) placeGroup(a *action) {
 }
 
 // assignVoters sets the initial voters of a pending group. The new generation voids the enrollments of earlier ones.
-func (s *State) assignVoters(a *action) {
+func (s *State) assignVoters(a *Action) {
 	if record := s.getGroup(a.Group); a.matches(&record) {
 		record.Generation++
 		record.RequestedVoters = a.Voters
@@ -128,7 +128,7 @@ func (s *State) assignVoters(a *action) {
 
 // recordMove drops a move that was planned before the last change of its group, or before its destination left or
 // used up its space.
-func (s *State) recordMove(a *action) {
+func (s *State) recordMove(a *Action) {
 	record, destination := s.getGroup(a.Group), s.Hosts[a.Move.Add]
 	hasSpace := destination.getCondition().SpareBytes >= 0 || slices.Contains(record.NonVoters, a.Move.Add)
 	if record.Version <= a.Since && !destination.IsLeaving && !destination.IsDecommissioned && hasSpace {
@@ -145,36 +145,36 @@ func countDestination(record HostRecord) int {
 	return 0
 }
 
-// records is a copy of the state at version. Its slices ascend by id.
-type records struct {
-	version                 uint64
+// Records is a copy of the state at version. Its slices ascend by id.
+type Records struct {
+	Version                 uint64
 	isCollectingHostReports bool
 	// hasStrandedReplicas says that a decommissioned host is a member, through a change that was reported too late.
 	hasStrandedReplicas bool
-	hosts               []HostRecord
-	groups              []*GroupRecord
+	Hosts               []HostRecord
+	Groups              []*GroupRecord
 }
 
-// copyRecords reads only the groups that have changed since the copy earlier, if recentChanges reaches back to that.
-func (s *State) copyRecords(earlier *records) records {
+// CopyRecords reads only the groups that have changed since the copy earlier, if recentChanges reaches back to that.
+func (s *State) CopyRecords(earlier *Records) Records {
 	s.mutex.Lock()
-	r := records{version: s.Version, isCollectingHostReports: s.IsCollectingHostReports}
+	r := Records{Version: s.Version, isCollectingHostReports: s.IsCollectingHostReports}
 	var changed, unchanged []*GroupRecord
-	if earlier.version < s.recentChanges.baseVersion || earlier.version == 0 {
+	if earlier.Version < s.recentChanges.baseVersion || earlier.Version == 0 {
 		changed = slices.AppendSeq(changed, maps.Values(s.decodedGroups))
 	} else {
-		unchanged = earlier.groups
-		for _, change := range s.recentChanges.listChanges(earlier.version) {
+		unchanged = earlier.Groups
+		for _, change := range s.recentChanges.listChanges(earlier.Version) {
 			changed = append(changed, s.findRecord(change.id, 0))
 		}
 	}
 	for _, id := range s.hostIDs {
-		r.hosts = append(r.hosts, s.Hosts[id])
+		r.Hosts = append(r.Hosts, s.Hosts[id])
 		r.hasStrandedReplicas = r.hasStrandedReplicas || s.Hosts[id].IsDecommissioned && s.replicaCounts[id] > 0
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(changed, func(x, y *GroupRecord) int { return cmp.Compare(x.ID, y.ID) })
-	r.groups = mergeGroups(unchanged, changed)
+	r.Groups = mergeGroups(unchanged, changed)
 	return r
 }
 
@@ -194,11 +194,34 @@ func mergeGroups(earlier, changed []*GroupRecord) []*GroupRecord {
 	return append(merged, earlier...)
 }
 
-// needPlacement reports whether the placement job has anything to watch.
-func (r *records) needPlacement() bool {
+// NeedPlacement reports whether the placement job has anything to watch.
+func (r *Records) NeedPlacement() bool {
 	isWatched := func(h HostRecord) bool {
 		return !h.IsDecommissioned && (h.IsLeaving || h.Availability != placement.Live)
 	}
 	return !r.isCollectingHostReports &&
-		(r.hasStrandedReplicas || slices.ContainsFunc(r.groups, (*GroupRecord).isPlaced) || slices.ContainsFunc(r.hosts, isWatched))
+		(r.hasStrandedReplicas || slices.ContainsFunc(r.Groups, (*GroupRecord).IsPlaced) || slices.ContainsFunc(r.Hosts, isWatched))
+}
+
+// ListRequestedGroups returns the version of the state, and the records that have come to need voters after sinceVersion.
+// isComplete is false if recentChanges does not reach back to that.
+func (s *State) ListRequestedGroups(sinceVersion uint64) (version uint64, records []*GroupRecord, isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, change := range s.recentChanges.listChanges(sinceVersion) {
+		if record := s.decodedGroups[change.id]; record != nil && record.Version == change.version && record.NeedsVoters() {
+			records = append(records, record)
+		}
+	}
+	return s.Version, records, sinceVersion >= s.recentChanges.baseVersion
+}
+
+// DropVoidActions removes those of actions whose group's record has changed its state.
+func (s *State) DropVoidActions(actions []Action) []Action {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(actions, func(a Action) bool {
+		record := s.decodedGroups[a.Group]
+		return record == nil || !a.matches(record)
+	})
 }

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"encoding/json"
@@ -37,7 +37,7 @@ func (s *State) encodeDestroyedGroups(keptCount int) {
 		if s.decodedGroups[record.ID] != record {
 			continue
 		}
-		s.encodedGroups[record.ID] = encodedRecord{version: record.Version, hash: hashJSON(record), json: string(encodeJSON(record))}
+		s.encodedGroups[record.ID] = encodedRecord{version: record.Version, hash: hashJSON(record), json: string(EncodeJSON(record))}
 		for _, host := range append(s.hostsByGroup[record.ID], allHosts) {
 			delete(s.groupsByHost[host], record.ID)
 		}
@@ -68,9 +68,9 @@ func (c *stateContent) listRecords() (records []*GroupRecord) {
 	return records
 }
 
-// getGroup returns the record of a group that an earlier copy has had. Only a destroyed group leaves the copies.
-func (r *records) getGroup(id wire.GroupID) *GroupRecord {
-	if record := findGroup(r.groups, id); record != nil {
+// GetGroup returns the record of a group that an earlier copy has had. Only a destroyed group leaves the copies.
+func (r *Records) GetGroup(id wire.GroupID) *GroupRecord {
+	if record := FindGroup(r.Groups, id); record != nil {
 		return record
 	}
 	return &GroupRecord{ID: id, State: GroupDestroyed}

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"bytes"
@@ -7,14 +7,14 @@ import (
 
 // Each set of rules for applying commands has the number of the protocol version that introduced it.
 const (
-	protocol5Rules = 5
-	protocol6Rules = 6
-	currentRules   = protocol6Rules
+	Protocol5Rules = 5
+	Protocol6Rules = 6
+	CurrentRules   = Protocol6Rules
 )
 
-// versioning selects the rules of a command. Replicas of two releases apply one log during a rolling upgrade, so a
+// Versioning selects the rules of a command. Replicas of two releases apply one log during a rolling upgrade, so a
 // changed rule takes effect only once the log itself shows that no older host can take part.
-type versioning struct {
+type Versioning struct {
 	// Rules is the newest version that the proposer knows. Apply lowers it to the cluster's minimum.
 	Rules uint64 `json:"rules,omitempty"`
 	// FinalizedVersion is the minimum that the proposer or a registering host has stored. It lets a new catalog keep a finalization.
@@ -22,33 +22,28 @@ type versioning struct {
 }
 
 // hasProtocol5Rules reports whether the rules that protocol version 5 has added or changed apply to the command.
-func (v versioning) hasProtocol5Rules() bool { return v.Rules >= protocol5Rules }
+func (v Versioning) hasProtocol5Rules() bool { return v.Rules >= Protocol5Rules }
 
 // hasProtocol6Rules reports whether the rules that protocol version 6 has added or changed apply to the command.
-func (v versioning) hasProtocol6Rules() bool { return v.Rules >= protocol6Rules }
+func (v Versioning) hasProtocol6Rules() bool { return v.Rules >= Protocol6Rules }
 
-// decodeCommand decodes an entry of the catalog. From protocol version 6 on, every field of a command is required: a
+// DecodeCommand decodes an entry of the catalog. From protocol version 6 on, every field of a command is required: a
 // replica that skipped one would diverge.
-func decodeCommand(data []byte) (c command, err error) {
+func DecodeCommand(data []byte) (c Command, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(&c); err != nil && !c.hasProtocol6Rules() {
-		c = command{}
+		c = Command{}
 		err = json.Unmarshal(data, &c)
 	}
 	return c, err
 }
 
-// getVersioning finalizes at least protocol version 5, because this build speaks no earlier one.
-func (a *Agent) getVersioning() versioning {
-	return versioning{Rules: currentRules, FinalizedVersion: max(protocol5Rules, a.registry.GetMinProtocolVersion())}
-}
-
 // selectRules lowers c.Rules to what every host speaks. A new cluster has no earlier release to roll back to, so its
 // first command finalizes it.
-func (s *State) selectRules(c *command) {
+func (s *State) selectRules(c *Command) {
 	minVersion := c.FinalizedVersion
-	if s.Version == 1 && !needsReconstruction(c.CatalogLineage) {
+	if s.Version == 1 && !NeedsReconstruction(c.CatalogLineage) {
 		minVersion = c.Rules
 	}
 	if minVersion > s.MinProtocolVersion {

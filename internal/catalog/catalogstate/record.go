@@ -1,10 +1,7 @@
-// Package catalog records which hosts and groups a cluster has, so that no group is created twice.
-//
-// State is the state machine of the catalog, an internal group. Agent is every host's client of it, and its server on
-// the hosts that hold a replica. Registry is what a host stores about its cluster. The package has no goroutine, clock
-// or I/O, so the simulator runs the production code. Nothing here is on the path of a proposal, a read, an election, a
-// membership change or a restart. See journal/catalog.md.
-package catalog
+// Package catalogstate is the state machine of the catalog: its records, the commands that change them, and the queries that
+// read them. It knows nothing about the hosts' agents. Replicas of two releases apply one log, so a changed rule needs a
+// condition on Versioning. The names of the JSON fields, and the Go names of GroupRecord's fields, are stored.
+package catalogstate
 
 import (
 	"fmt"
@@ -36,7 +33,8 @@ type HostSettings struct {
 	IsSpare      bool `json:"spare,omitempty"`
 }
 
-func (s *HostSettings) isEqualTo(other *HostSettings) bool {
+// IsEqualTo reports whether all fields are equal.
+func (s *HostSettings) IsEqualTo(other *HostSettings) bool {
 	return s.Address == other.Address && s.Zone == other.Zone && maps.Equal(s.Metadata, other.Metadata) &&
 		s.MaxProtocolVersion == other.MaxProtocolVersion && s.StartsGroups == other.StartsGroups && s.IsSpare == other.IsSpare
 }
@@ -48,7 +46,8 @@ type Exclusion struct {
 	IsDecommissioned bool              `json:"decommissioned,omitempty"`
 }
 
-func (e *Exclusion) merge(other Exclusion) {
+// Merge makes e exclude every directory that other does.
+func (e *Exclusion) Merge(other Exclusion) {
 	e.IsDecommissioned = e.IsDecommissioned || other.IsDecommissioned
 	if other.LostAt.IsNewerThan(e.LostAt) {
 		e.LostAt = other.LostAt
@@ -146,7 +145,8 @@ type Members struct {
 	NonVoterAddedAt wire.Position `json:"non_voter_added_at,omitzero"`
 }
 
-func describeMembership(membership *wire.Membership, isCommitted bool) Members {
+// DescribeMembership returns the Members of membership. Only a committed one has an Index and describes manual changes.
+func DescribeMembership(membership *wire.Membership, isCommitted bool) Members {
 	members := Members{
 		Lineage: membership.Lineage, Term: membership.Position.Term, Learners: membership.Learners,
 		NonVoters: membership.NonVoters,
@@ -169,13 +169,16 @@ func describeMembership(membership *wire.Membership, isCommitted bool) Members {
 // ListHosts returns the voters, then the other members.
 func (m *Members) ListHosts() []wire.HostID { return slices.Concat(m.Voters, m.Others) }
 
-func (m *Members) getPosition() wire.Position { return wire.Position{Index: m.Index, Term: m.Term} }
+// GetPosition returns Index and Term.
+func (m *Members) GetPosition() wire.Position { return wire.Position{Index: m.Index, Term: m.Term} }
 
-func (m *Members) hasHost(host wire.HostID) bool {
+// HasHost reports whether host is a member of any kind.
+func (m *Members) HasHost(host wire.HostID) bool {
 	return slices.Contains(m.Voters, host) || slices.Contains(m.Others, host)
 }
 
-func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
+// FindEnrollment returns the enrollment of host, or nil.
+func (r *GroupRecord) FindEnrollment(host wire.HostID) *Enrollment {
 	for i := range r.Enrollments {
 		if r.Enrollments[i].Host == host {
 			return &r.Enrollments[i]
@@ -184,19 +187,19 @@ func (r *GroupRecord) findEnrollment(host wire.HostID) *Enrollment {
 	return nil
 }
 
-// isUnused reports whether the catalog knows of no group that has had the id.
-func (r *GroupRecord) isUnused() bool {
+// IsUnused reports whether the catalog knows of no group that has had the id.
+func (r *GroupRecord) IsUnused() bool {
 	return r.State == GroupPending && r.Term == 0 && r.MinTerm == 0
 }
 
-// hasWithdrawnFrom reports whether any request to create the group on host has been destroyed or replaced.
-func (r *GroupRecord) hasWithdrawnFrom(host wire.HostID) bool {
-	isElsewhere := r.Generation > 1 && !r.hasHost(host) && !slices.Contains(r.RequestedVoters, host)
+// HasWithdrawnFrom reports whether any request to create the group on host has been destroyed or replaced.
+func (r *GroupRecord) HasWithdrawnFrom(host wire.HostID) bool {
+	isElsewhere := r.Generation > 1 && !r.HasHost(host) && !slices.Contains(r.RequestedVoters, host)
 	return r.State == GroupDestroyed || isElsewhere
 }
 
-// buildFirstEntry returns the membership with which the group's log begins. Replicas must be set.
-func (r *GroupRecord) buildFirstEntry() *wire.Membership {
+// BuildFirstEntry returns the membership with which the group's log begins. Replicas must be set.
+func (r *GroupRecord) BuildFirstEntry() *wire.Membership {
 	membership := &wire.Membership{Position: wire.Position{Index: 1, Term: r.Term}, Lineage: r.Lineage}
 	for i, host := range r.Voters {
 		membership.Voters = append(membership.Voters, wire.Member{Host: host, Replica: r.Replicas[i]})
@@ -204,11 +207,11 @@ func (r *GroupRecord) buildFirstEntry() *wire.Membership {
 	return membership
 }
 
-// describeWait returns why a pending group with voters has not been created.
-func (r *GroupRecord) describeWait(voters []wire.HostID) error {
+// DescribeWait returns why a pending group with voters has not been created.
+func (r *GroupRecord) DescribeWait(voters []wire.HostID) error {
 	var missingHosts []wire.HostID
 	for _, host := range voters {
-		if enrollment := r.findEnrollment(host); enrollment == nil {
+		if enrollment := r.FindEnrollment(host); enrollment == nil {
 			missingHosts = append(missingHosts, host)
 		} else if !slices.Equal(enrollment.Voters, voters) {
 			return fmt.Errorf("host %d was started with different InitialVoters for this group: %v, not %v",
@@ -223,12 +226,12 @@ func (r *GroupRecord) describeWait(voters []wire.HostID) error {
 	return err
 }
 
-// needsReconstruction reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage
+// NeedsReconstruction reports whether a catalog with lineage may lack groups that exist. Only an initialization draws a lineage
 // whose counter is zero.
-func needsReconstruction(lineage uint64) bool { return lineage>>wire.LineageCounterShift > 0 }
+func NeedsReconstruction(lineage uint64) bool { return lineage>>wire.LineageCounterShift > 0 }
 
-// sortHosts sorts hosts in place and drops duplicates.
-func sortHosts(hosts []wire.HostID) []wire.HostID {
+// SortHosts sorts hosts in place and drops duplicates.
+func SortHosts(hosts []wire.HostID) []wire.HostID {
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
 }

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// getGroup returns a copy of the record of id. An id that has no record is pending.
+// GetGroup returns a copy of the record of id. An id that has no record is pending.
 func (s *State) getGroup(id wire.GroupID) GroupRecord {
 	if record := s.findRecord(id, 0); record != nil {
 		return *record
@@ -94,7 +94,7 @@ func (s *State) applyEnrollment(enrollment Enrollment, random *rand.Rand) {
 	term := max(record.Term, record.MinTerm, 1)
 	var replicas []wire.ReplicaID
 	for _, host := range enrollment.Voters {
-		if other := record.findEnrollment(host); other != nil && slices.Equal(other.Voters, enrollment.Voters) {
+		if other := record.FindEnrollment(host); other != nil && slices.Equal(other.Voters, enrollment.Voters) {
 			replicas = append(replicas, other.Replica)
 			term = max(term, other.MinTerm)
 		}
@@ -121,24 +121,24 @@ func (r *GroupRecord) listOtherEnrollments(host wire.HostID) []Enrollment {
 // dropEnrollments withdraws the replica ids that host has offered, so that no group begins with a voter that is lost.
 func (s *State) dropEnrollments(host wire.HostID) {
 	for id := range s.groupsByHost[host] {
-		if record := s.getGroup(id); record.findEnrollment(host) != nil {
+		if record := s.getGroup(id); record.FindEnrollment(host) != nil {
 			record.Enrollments = record.listOtherEnrollments(host)
 			s.putGroup(record)
 		}
 	}
 }
 
-func (a *action) matches(record *GroupRecord) bool {
+func (a *Action) matches(record *GroupRecord) bool {
 	return a.Generation == record.Generation && a.State == record.State && a.Lineage == record.Lineage
 }
 
 // requestGroup makes a record pending, for the voters that a chooses.
-func (s *State) requestGroup(a *action) {
+func (s *State) requestGroup(a *Action) {
 	previous := s.getGroup(a.Group)
 	if !a.matches(&previous) {
 		return
 	}
-	record := previous.beginGeneration(GroupPending)
+	record := previous.BeginGeneration(GroupPending)
 	record.RequestedVoters = a.Voters
 	record.RequestID = a.RequestID
 	record.VoterCount = a.VoterCount
@@ -152,7 +152,7 @@ func (s *State) requestGroup(a *action) {
 }
 
 func (s *State) destroyGroup(previous GroupRecord) {
-	record := previous.beginGeneration(GroupDestroyed)
+	record := previous.BeginGeneration(GroupDestroyed)
 	if previous.State == GroupCreated && s.rules.hasProtocol5Rules() {
 		record.FormerVoterCount = previous.VoterCount
 	}
@@ -163,8 +163,8 @@ func (s *State) destroyGroup(previous GroupRecord) {
 	s.Epoch = s.Version
 }
 
-// beginGeneration returns a record in state that keeps only what outlasts a group.
-func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
+// BeginGeneration returns a record in state that keeps only what outlasts a group.
+func (r *GroupRecord) BeginGeneration(state GroupState) GroupRecord {
 	return GroupRecord{
 		ID: r.ID, State: state, Generation: r.Generation + 1, Members: Members{Term: r.Term},
 		MinTerm: r.MinTerm, DestroyedLineages: r.DestroyedLineages, GroupRestore: GroupRestore{FormerVoters: r.listFormerVoters()},
@@ -173,7 +173,7 @@ func (r *GroupRecord) beginGeneration(state GroupState) GroupRecord {
 }
 
 // applyReport records a group that the catalog lacks, or refreshes the hint of one that it has.
-func (s *State) applyReport(host wire.HostID, reported *report) {
+func (s *State) applyReport(host wire.HostID, reported *Report) {
 	if reported.IsOmitted {
 		s.applyOmission(reported)
 		return
@@ -181,8 +181,8 @@ func (s *State) applyReport(host wire.HostID, reported *report) {
 	record := s.getGroup(reported.Group)
 	if reported.Lineage == 0 {
 		// A tombstone proves that the group has existed only if it is older than this catalog.
-		isLate := needsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.findRecord(record.ID, 0) == nil
-		if isLate || s.IsCollectingHostReports && record.isUnused() {
+		isLate := NeedsReconstruction(s.Lineage) && s.Hosts[host].State != HostActive && s.findRecord(record.ID, 0) == nil
+		if isLate || s.IsCollectingHostReports && record.IsUnused() {
 			record.State = GroupCreated
 			record.dropRequest()
 			s.putGroup(record)
@@ -225,8 +225,8 @@ func (r *GroupRecord) recordFormerOthers(previous *Members) {
 	for _, learner := range previous.Learners {
 		hosts = append(hosts, learner.Host)
 	}
-	isCovered := func(id wire.HostID) bool { return r.hasHost(id) || slices.Contains(r.Departed, id) }
-	r.FormerOthers = slices.DeleteFunc(sortHosts(hosts), isCovered)
+	isCovered := func(id wire.HostID) bool { return r.HasHost(id) || slices.Contains(r.Departed, id) }
+	r.FormerOthers = slices.DeleteFunc(SortHosts(hosts), isCovered)
 }
 
 // dropRequest forgets a request that has not created the group.
@@ -236,9 +236,9 @@ func (r *GroupRecord) dropRequest() {
 	r.LeaderZones = nil
 }
 
-func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report) bool {
+func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *Report) bool {
 	switch {
-	case slices.Contains(r.DestroyedLineages, reported.Lineage) || r.isRecoveryOfPredecessor(reported.Lineage):
+	case slices.Contains(r.DestroyedLineages, reported.Lineage) || r.IsRecoveryOfPredecessor(reported.Lineage):
 		return false
 	case r.Lineage == 0: // a lower term marks a predecessor of the destroyed group
 		return len(r.DestroyedLineages) == 0 || reported.Term >= r.Term
@@ -253,7 +253,7 @@ func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *report
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
 	return storage.HasTermJump(reported.Term, r.Term) &&
-		(!wire.AreRelatedByRecovery(r.Lineage, reported.Lineage) || r.mayBeRecoveredAs(&reported.Members))
+		(!wire.AreRelatedByRecovery(r.Lineage, reported.Lineage) || r.MayBeRecoveredAs(&reported.Members))
 }
 
 // disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
@@ -269,12 +269,12 @@ func (s *State) disprovesRecovery(running, recovered *Members) bool {
 			withLostHosts.Others = append(slices.Clip(withLostHosts.Others), host)
 		}
 	}
-	return !running.mayBeRecoveredAs(&withLostHosts)
+	return !running.MayBeRecoveredAs(&withLostHosts)
 }
 
-// isRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
+// IsRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
 // recovery takes its term from the clock, so it would otherwise replace the recorded group, or revive a destroyed one.
-func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
+func (r *GroupRecord) IsRecoveryOfPredecessor(lineage uint64) bool {
 	return (r.Lineage == 0 || !wire.AreRelatedByRecovery(r.Lineage, lineage)) &&
 		slices.ContainsFunc(r.DestroyedLineages, func(destroyed uint64) bool {
 			return wire.IsLaterLineage(lineage, destroyed)
@@ -285,7 +285,7 @@ func (r *GroupRecord) isRecoveryOfPredecessor(lineage uint64) bool {
 const maxAvoidedLineages = 250
 
 // drawLineage returns a lineage that cannot be taken for a recovery of one of the last destroyed groups with this id.
-func (r *GroupRecord) drawLineage(random *rand.Rand, rules versioning) uint64 {
+func (r *GroupRecord) drawLineage(random *rand.Rand, rules Versioning) uint64 {
 	avoidedCount := 1
 	if rules.hasProtocol6Rules() {
 		avoidedCount = maxAvoidedLineages
@@ -298,12 +298,12 @@ func (r *GroupRecord) drawLineage(random *rand.Rand, rules versioning) uint64 {
 	}
 }
 
-// mayBeRecoveredAs reports whether recovered can be the successor of the group with m. It cannot if it continues an
+// MayBeRecoveredAs reports whether recovered can be the successor of the group with m. It cannot if it continues an
 // older membership, of which that group has since replaced a majority.
-func (m *Members) mayBeRecoveredAs(recovered *Members) bool {
+func (m *Members) MayBeRecoveredAs(recovered *Members) bool {
 	otherCount := 0
 	for _, host := range m.Voters {
-		if !recovered.hasHost(host) {
+		if !recovered.HasHost(host) {
 			otherCount++
 		}
 	}

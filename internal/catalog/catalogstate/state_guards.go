@@ -1,17 +1,17 @@
-package catalog
+package catalogstate
 
 // A caller checks its request against an answer, for the sake of a precise error. Its command may be applied any time
 // later, so the checks that keep the catalog correct are repeated here.
 
 // allowsAction reports whether a may take effect in the current state.
-func (s *State) allowsAction(a *action) bool {
+func (s *State) allowsAction(a *Action) bool {
 	if !s.rules.hasProtocol5Rules() {
 		return true
 	}
 	switch a.Kind {
-	case actionDecommission:
+	case ActionDecommission:
 		return !s.IsCollectingHostReports // the host may have groups that nobody has reported yet
-	case actionDestroy:
+	case ActionDestroy:
 		record := s.findRecord(a.Group, 0)
 		return record != nil && (record.State != GroupPending || !s.IsCollectingHostReports)
 	default:

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"bytes"
@@ -31,14 +31,14 @@ type State struct {
 	destroyedRecords fifo.Queue[*GroupRecord]
 	// destinationCount counts the hosts on which the planner may create a group.
 	destinationCount int
-	// hostIDs, which ascends, and hostSet hold the keys of Hosts. broadcastVersion is the highest of their records.
+	// hostIDs, which ascends, and HostSet hold the keys of Hosts. broadcastVersion is the highest of their records.
 	hostIDs          []wire.HostID
-	hostSet          hostSet
+	hostSet          HostSet
 	broadcastVersion uint64
 	// hostVersions holds a version from which each record of Hosts is unchanged. A record's own Version omits some changes.
 	hostVersions map[wire.HostID]uint64
 	// rules is that of the command which is being applied.
-	rules       versioning
+	rules       Versioning
 	groupHashes groupHashes
 }
 
@@ -69,7 +69,8 @@ type stateContent struct {
 	HasUnlistedGroups bool `json:"unlisted_groups,omitempty"`
 }
 
-func newState(onChange func()) *State {
+// NewState returns an empty state, which calls onChange after each Apply and Restore.
+func NewState(onChange func()) *State {
 	s := &State{onChange: onChange}
 	s.replaceContent(stateContent{Hosts: map[wire.HostID]HostRecord{}, decodedGroups: map[wire.GroupID]*GroupRecord{}})
 	return s
@@ -77,7 +78,7 @@ func newState(onChange func()) *State {
 
 // Apply implements apply.StateMachine.
 func (s *State) Apply(_ wire.Position, data []byte) any {
-	c, err := decodeCommand(data)
+	c, err := DecodeCommand(data)
 	if err != nil {
 		panic(fmt.Errorf("decode catalog command: %w", err)) // halts this replica; skipping the entry would diverge
 	}
@@ -87,8 +88,8 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	s.encodeDestroyedGroups(maxDecodedDestroyedCount)
 	s.Version++
 	s.selectRules(&c)
-	s.rules = c.versioning
-	s.PastMembers = sortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
+	s.rules = c.Versioning
+	s.PastMembers = SortHosts(slices.Concat(s.PastMembers, c.CatalogHosts))
 	s.HasUnlistedGroups = s.HasUnlistedGroups || c.HasUnlistedGroups && c.hasProtocol6Rules()
 	if c.Import != nil {
 		s.applyImport(c.Import)
@@ -114,7 +115,7 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 			s.applyAction(&c, &c.Actions[i])
 		}
 	}
-	if s.IsCollectingHostReports && len(listAwaitedHosts(s.Hosts)) == 0 {
+	if s.IsCollectingHostReports && len(ListAwaitedHosts(s.Hosts)) == 0 {
 		s.IsCollectingHostReports = false
 		s.destroyOmittedGroups()
 		s.Epoch = s.Version
@@ -126,42 +127,42 @@ func (s *State) Apply(_ wire.Position, data []byte) any {
 	return nil
 }
 
-func (s *State) applyAction(c *command, a *action) {
+func (s *State) applyAction(c *Command, a *Action) {
 	switch a.Kind {
-	case actionCreate:
+	case ActionCreate:
 		s.requestGroup(a)
-	case actionDestroy:
+	case ActionDestroy:
 		if record := s.getGroup(a.Group); a.matches(&record) {
 			s.destroyGroup(record)
 		}
-	case actionDeclareLost:
+	case ActionDeclareLost:
 		if s.Hosts[a.Host].Version == a.Generation {
 			s.declareHostLost(a.Host)
 		}
-	case actionDecommission:
+	case ActionDecommission:
 		if s.Hosts[a.Host].LeavingVersion <= a.Since {
 			s.decommissionHost(a.Host, slices.Contains(c.CatalogHosts, a.Host))
 		}
-	case actionVacate:
+	case ActionVacate:
 		if s.replicaCounts[a.Host] == 0 {
 			s.setVacated(a.Host, true)
 			s.setCordoned(a.Host, true)
 		}
-	case actionPlace:
+	case ActionPlace:
 		s.placeGroup(a)
-	case actionSetLeaderZones:
+	case ActionSetLeaderZones:
 		s.applyLeaderZones(a)
-	case actionConfirmRepair:
+	case ActionConfirmRepair:
 		s.confirmRepair(a.Since)
-	case actionRecommission:
+	case ActionRecommission:
 		s.recommissionHost(a)
-	case actionSetAvailability:
+	case ActionSetAvailability:
 		s.setAvailability(a.Host, a.Availability, a.Since)
-	case actionAssign:
+	case ActionAssign:
 		s.assignVoters(a)
-	case actionMove:
+	case ActionMove:
 		s.recordMove(a)
-	case actionFinalizeUpgrade:
+	case ActionFinalizeUpgrade:
 		s.raiseMinProtocolVersion()
 	default:
 		panic(fmt.Errorf("catalog action %q is unknown to this build", a.Kind))
@@ -183,7 +184,7 @@ func (s *State) Snapshot() (io.WriterTo, error) {
 func (c *stateContent) WriteTo(writer io.Writer) (int64, error) {
 	groups := c.listRecords()
 	var buffer bytes.Buffer
-	if err := gob.NewEncoder(&buffer).Encode(snapshotContent{Header: encodeJSON(c), Groups: groups}); err != nil {
+	if err := gob.NewEncoder(&buffer).Encode(snapshotContent{Header: EncodeJSON(c), Groups: groups}); err != nil {
 		return 0, err
 	}
 	return buffer.WriteTo(writer)
@@ -216,7 +217,7 @@ func (s *State) replaceContent(content stateContent) {
 	s.encodedGroups, s.destroyedRecords = map[wire.GroupID]encodedRecord{}, fifo.Queue[*GroupRecord]{}
 	s.groupHashes, s.recentChanges = groupHashes{}, recentChanges{baseVersion: s.Version}
 	s.hostIDs = slices.Sorted(maps.Keys(s.Hosts))
-	s.hostSet = newHostSet(s.hostIDs)
+	s.hostSet = NewHostSet(s.hostIDs)
 	s.broadcastVersion, s.destinationCount = 0, 0
 	s.hostVersions = make(map[wire.HostID]uint64, len(s.Hosts))
 	for id, record := range s.Hosts {

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"bytes"
@@ -16,42 +16,42 @@ const testGroupID = 7
 // stateFixture is the state of an initialized catalog with three registered hosts, and the commands that it has applied.
 type stateFixture struct {
 	*State
-	commands []*command
+	commands []*Command
 }
 
 func newStateFixture() *stateFixture {
-	f := &stateFixture{State: newState(func() {})}
+	f := &stateFixture{State: NewState(func() {})}
 	for host := wire.HostID(1); host <= 3; host++ {
 		settings := HostSettings{MaxProtocolVersion: 3 + uint64(host)}
-		f.applyCommand(&command{Host: host, CatalogLineage: 1, Registration: &registration{HostSettings: settings}})
+		f.applyCommand(&Command{Host: host, CatalogLineage: 1, Registration: &Registration{HostSettings: settings}})
 	}
 	return f
 }
 
-func (f *stateFixture) applyCommand(c *command) {
+func (f *stateFixture) applyCommand(c *Command) {
 	f.commands = append(f.commands, c)
-	f.Apply(wire.Position{}, encodeJSON(c))
+	f.Apply(wire.Position{}, EncodeJSON(c))
 }
 
 func (f *stateFixture) getRecord() *GroupRecord { return new(f.getGroup(testGroupID)) }
 
 func (f *stateFixture) enrollHost(host wire.HostID, replica wire.ReplicaID, voters ...wire.HostID) {
-	f.applyCommand(&command{Host: host, Enrollments: []Enrollment{
+	f.applyCommand(&Command{Host: host, Enrollments: []Enrollment{
 		{Group: testGroupID, Host: host, Replica: replica, Voters: voters, Generation: f.getRecord().Generation},
 	}})
 }
 
 func (f *stateFixture) reportMembers(members Members) {
-	f.applyCommand(&command{Host: 1, Reports: []report{{Group: testGroupID, Members: members}}})
+	f.applyCommand(&Command{Host: 1, Reports: []Report{{Group: testGroupID, Members: members}}})
 }
 
-func (f *stateFixture) submitAction(a *action) {
-	f.applyCommand(&command{Host: 1, Actions: []action{*a}})
+func (f *stateFixture) submitAction(a *Action) {
+	f.applyCommand(&Command{Host: 1, Actions: []Action{*a}})
 }
 
 func (f *stateFixture) recreateGroup(minTerm uint64, voter wire.HostID) {
-	f.submitAction(f.getRecord().buildAction(actionDestroy))
-	create := f.getRecord().buildAction(actionCreate)
+	f.submitAction(f.getRecord().BuildAction(ActionDestroy))
+	create := f.getRecord().BuildAction(ActionCreate)
 	create.Voters = []wire.HostID{voter}
 	create.MinTerm = minTerm
 	f.submitAction(create)
@@ -68,7 +68,7 @@ func TestGroupIsCreatedFromTheLatestMatchingEnrollments(t *testing.T) {
 	}
 	f.enrollHost(2, 20, 1, 2)
 	expected := []wire.Member{{Host: 1, Replica: 11}, {Host: 2, Replica: 20}}
-	if first := f.getRecord().buildFirstEntry(); !slices.Equal(first.Voters, expected) || first.Lineage == 0 {
+	if first := f.getRecord().BuildFirstEntry(); !slices.Equal(first.Voters, expected) || first.Lineage == 0 {
 		t.Fatalf("the first entry is %+v, expected a lineage and voters %v", first, expected)
 	}
 }
@@ -111,7 +111,7 @@ func TestRepeatedCommandsLeaveALaterGroupUnchanged(t *testing.T) {
 	expected := f.getRecord()
 	for _, c := range f.commands {
 		if f.applyCommand(c); !reflect.DeepEqual(f.getRecord(), expected) {
-			t.Fatalf("command %s changed the record to %+v, expected %+v", encodeJSON(c), f.getRecord(), expected)
+			t.Fatalf("command %s changed the record to %+v, expected %+v", EncodeJSON(c), f.getRecord(), expected)
 		}
 	}
 }
@@ -120,7 +120,7 @@ func TestOnlyAHostWithoutGroupsIsDecommissioned(t *testing.T) {
 	f := newStateFixture()
 	f.enrollHost(1, 10, 1)
 	for host, expected := range map[wire.HostID]bool{1: false, 2: false, 3: true} {
-		f.applyCommand(&command{CatalogHosts: []wire.HostID{2}, Actions: []action{{Kind: actionDecommission, Host: host}}})
+		f.applyCommand(&Command{CatalogHosts: []wire.HostID{2}, Actions: []Action{{Kind: ActionDecommission, Host: host}}})
 		if actual := f.Hosts[host].IsDecommissioned; actual != expected {
 			t.Errorf("IsDecommissioned of host %d is %v, expected %v", host, actual, expected)
 		}
@@ -129,7 +129,7 @@ func TestOnlyAHostWithoutGroupsIsDecommissioned(t *testing.T) {
 
 func TestFinalizedVersionIsTheLowestOfAllHosts(t *testing.T) {
 	f := newStateFixture()
-	if f.submitAction(&action{Kind: actionFinalizeUpgrade}); f.MinProtocolVersion != 4 {
+	if f.submitAction(&Action{Kind: ActionFinalizeUpgrade}); f.MinProtocolVersion != 4 {
 		t.Errorf("MinProtocolVersion is %d, expected 4", f.MinProtocolVersion)
 	}
 }
@@ -139,7 +139,7 @@ func TestQueryReturnsOnlyChangesThatConcernTheHost(t *testing.T) {
 	since := f.Version
 	assertGroupCount := func(host wire.HostID, since uint64, expected int) {
 		t.Helper()
-		if actual := len(f.answerQuery(host, &query{Since: since}).Groups); actual != expected {
+		if actual := len(f.AnswerQuery(host, &Query{Since: since}).Groups); actual != expected {
 			t.Errorf("host %d gets %d records since version %d, expected %d", host, actual, since, expected)
 		}
 	}
@@ -147,12 +147,12 @@ func TestQueryReturnsOnlyChangesThatConcernTheHost(t *testing.T) {
 	assertGroupCount(1, since, 1)
 	assertGroupCount(1, f.Version, 0)
 	assertGroupCount(2, since, 0)
-	f.submitAction(f.getRecord().buildAction(actionDestroy))
+	f.submitAction(f.getRecord().BuildAction(ActionDestroy))
 	assertGroupCount(2, since, 1) // any host may store a removed replica
 }
 
 func TestRestoredStateGivesTheSameAnswers(t *testing.T) {
-	f, restored := newStateFixture(), newState(func() {})
+	f, restored := newStateFixture(), NewState(func() {})
 	f.enrollHost(1, 10, 1)
 	f.recreateGroup(0, 2)
 	var buffer bytes.Buffer
@@ -160,7 +160,7 @@ func TestRestoredStateGivesTheSameAnswers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	expectedAnswer, expectedCandidates := f.answerQuery(2, &query{}), f.listVoterCandidates()
+	expectedAnswer, expectedCandidates := f.AnswerQuery(2, &Query{}), f.ListVoterCandidates()
 	f.recreateGroup(0, 3) // must not reach the snapshot
 	if _, err := snapshot.WriteTo(&buffer); err != nil {
 		t.Fatal(err)
@@ -168,10 +168,10 @@ func TestRestoredStateGivesTheSameAnswers(t *testing.T) {
 	if err := restored.Restore(&buffer); err != nil {
 		t.Fatal(err)
 	}
-	if actual := restored.answerQuery(2, &query{}); !reflect.DeepEqual(actual, expectedAnswer) {
+	if actual := restored.AnswerQuery(2, &Query{}); !reflect.DeepEqual(actual, expectedAnswer) {
 		t.Errorf("the answer is %+v, expected %+v", actual, expectedAnswer)
 	}
-	if actual := restored.listVoterCandidates(); !slices.Equal(actual, expectedCandidates) {
+	if actual := restored.ListVoterCandidates(); !slices.Equal(actual, expectedCandidates) {
 		t.Errorf("the candidates are %+v, expected %+v", actual, expectedCandidates)
 	}
 }
@@ -180,7 +180,7 @@ func TestOnlyAHostWithoutGroupsIsVacated(t *testing.T) {
 	f := newStateFixture()
 	f.enrollHost(1, 10, 1)
 	for host, expected := range map[wire.HostID]bool{1: false, 2: true} {
-		if f.submitAction(&action{Kind: actionVacate, Host: host}); f.Hosts[host].IsVacated != expected {
+		if f.submitAction(&Action{Kind: ActionVacate, Host: host}); f.Hosts[host].IsVacated != expected {
 			t.Errorf("IsVacated of host %d is %t, expected %t", host, !expected, expected)
 		}
 	}
@@ -190,13 +190,45 @@ func TestNewLineageIsUnrelatedToEveryDestroyedOne(t *testing.T) {
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
 	earlier := newRandom().Uint64() - 1<<wire.LineageCounterShift
 	record := GroupRecord{DestroyedLineages: []uint64{earlier, earlier + 1<<63}}
-	if lineage := record.drawLineage(newRandom(), versioning{Rules: protocol6Rules}); wire.AreRelatedByRecovery(lineage, earlier) {
+	if lineage := record.drawLineage(newRandom(), Versioning{Rules: Protocol6Rules}); wire.AreRelatedByRecovery(lineage, earlier) {
 		t.Errorf("lineage %x looks like a recovery of the destroyed %x", lineage, earlier)
 	}
-	if lineage := record.drawLineage(newRandom(), versioning{Rules: protocol5Rules}); lineage != newRandom().Uint64()|1 {
+	if lineage := record.drawLineage(newRandom(), Versioning{Rules: Protocol5Rules}); lineage != newRandom().Uint64()|1 {
 		t.Errorf("lineage %x differs from the one that the previous release draws", lineage)
 	}
 	for random := newRandom(); len(record.DestroyedLineages) < 2000; { // the counters do not run out
-		record.DestroyedLineages = append(record.DestroyedLineages, record.drawLineage(random, versioning{Rules: protocol6Rules}))
+		record.DestroyedLineages = append(record.DestroyedLineages, record.drawLineage(random, Versioning{Rules: Protocol6Rules}))
+	}
+}
+
+func TestReportOfSuccessorOnOtherHostsReplacesLeftoverReplica(t *testing.T) {
+	leftover := Members{Lineage: wire.MakeLineage(500, 0), Index: 9, Term: 3, Voters: []wire.HostID{1}}
+	// Counter 501 is a recovery of an outdated membership, and 9000 a group that was created again.
+	for counter, expected := range map[uint64]bool{501: false, 9000: true} {
+		f := newStateFixture()
+		successor := Members{Lineage: wire.MakeLineage(counter, 0), Index: 1, Term: 1 << 50, Voters: []wire.HostID{2}}
+		for _, members := range []Members{leftover, successor, leftover} {
+			f.reportMembers(members)
+		}
+		if isReplaced := f.getRecord().Lineage == successor.Lineage; isReplaced != expected {
+			t.Errorf("with lineage counter %d, isReplaced is %t, expected %t", counter, isReplaced, expected)
+		}
+	}
+}
+
+// An earlier catalog has created the successor, whose report reaches this one only after the request.
+func TestRequestDoesNotHideSuccessorOfDestroyedGroup(t *testing.T) {
+	f := newStateFixture()
+	f.enrollHost(1, 10, 1)
+	f.submitAction(f.getRecord().BuildAction(ActionDestroy))
+	create := f.getRecord().BuildAction(ActionCreate)
+	create.Voters = []wire.HostID{3}
+	create.MinTerm = 1 << 50
+	f.submitAction(create)
+	successor := Members{Lineage: 1<<62 | 1, Index: 1, Term: 1 + storage.RecoveryIncrement, Voters: []wire.HostID{2}}
+	f.reportMembers(successor)
+	f.enrollHost(3, 30, 3)
+	if record := f.getRecord(); record.Lineage != successor.Lineage {
+		t.Fatalf("the record is %+v, expected lineage %d", record, successor.Lineage)
 	}
 }

@@ -1,57 +1,40 @@
-package catalog
+package catalogstate
 
 import (
 	"encoding/json"
 
 	"github.com/lorimer-scheduling/termraft/internal/placement"
-	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// command is one entry of the catalog's log. Applying it again, at any later time, does no harm.
-type command struct {
+// Command is one entry of the catalog's log. Applying it again, at any later time, does no harm.
+type Command struct {
 	Host wire.HostID `json:"host"`
 	// The server sets CatalogLineage and CatalogHosts from its membership, and Random for the lineages of new groups.
 	CatalogLineage uint64        `json:"catalog_lineage"`
 	CatalogHosts   []wire.HostID `json:"catalog_hosts"`
 	Random         uint64        `json:"random"`
-	versioning
+	Versioning
 
 	// Import precedes the first command with a CatalogLineage.
-	Import *recordImport `json:"import,omitempty"`
+	Import *RecordImport `json:"import,omitempty"`
 	// HasUnlistedGroups sets that of stateContent.
 	HasUnlistedGroups bool `json:"unlisted_groups,omitempty"`
 
-	Reports      []report         `json:"reports,omitempty"`
-	Registration *registration    `json:"registration,omitempty"`
-	Condition    *conditionReport `json:"condition,omitempty"`
-	Actions      []action         `json:"actions,omitempty"`
+	Reports      []Report         `json:"reports,omitempty"`
+	Registration *Registration    `json:"registration,omitempty"`
+	Condition    *ConditionReport `json:"condition,omitempty"`
+	Actions      []Action         `json:"actions,omitempty"`
 	Enrollments  []Enrollment     `json:"enrollments,omitempty"`
 }
 
-func (c *command) isEmpty() bool {
+// IsEmpty reports whether c has nothing to commit.
+func (c *Command) IsEmpty() bool {
 	return c.Registration == nil && c.Condition == nil && len(c.Reports)+len(c.Actions)+len(c.Enrollments) == 0
 }
 
-// prepareProposal makes call propose c on this host's replica of the catalog.
-func (a *Agent) prepareProposal(call *request.Request, c command) {
-	c.CatalogLineage = a.stored.Catalog.Lineage
-	c.CatalogHosts = a.listCatalogHosts()
-	c.Random = a.config.Random.Uint64()
-	reportedVersion := c.FinalizedVersion
-	c.versioning = a.getVersioning()
-	c.FinalizedVersion = max(c.FinalizedVersion, reportedVersion)
-	call.Kind = request.KindPropose
-	call.Data = encodeJSON(&c)
-}
-
-// listCatalogHosts returns the hosts of the known and of the latest membership of this host's replica of the catalog.
-func (a *Agent) listCatalogHosts() []wire.HostID {
-	return sortHosts(append(a.stored.Catalog.ListHosts(), a.server.group.GetView().Membership.ListHosts()...))
-}
-
-// report describes a stored replica. A tombstone has no Members.
-type report struct {
+// Report describes a stored replica. A tombstone has no Members.
+type Report struct {
 	Group wire.GroupID `json:"group"`
 	Members
 	IsDestroyed bool `json:"destroyed,omitempty"`
@@ -63,8 +46,8 @@ type report struct {
 	LeaderZones []string `json:"leader_zones,omitempty"`
 }
 
-// registration says that the host has reported all its stored replicas.
-type registration struct {
+// Registration says that the host has reported all its stored replicas.
+type Registration struct {
 	HostSettings
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
 	Version  uint64            `json:"version"` // of the last answer that the host has stored
@@ -72,29 +55,33 @@ type registration struct {
 	Named []HostRecord `json:"named,omitempty"`
 }
 
-type actionKind string
+// ActionKind says what an Action does.
+type ActionKind string
 
+// The requests of operators.
 const (
-	actionCreate          actionKind = "create"
-	actionDestroy         actionKind = "destroy"
-	actionDeclareLost     actionKind = "declare_lost"
-	actionDecommission    actionKind = "decommission"
-	actionVacate          actionKind = "vacate"
-	actionFinalizeUpgrade actionKind = "finalize_upgrade"
-	actionPlace           actionKind = "place"
-	actionConfirmRepair   actionKind = "confirm_repair"
-	actionRecommission    actionKind = "recommission"
-	actionSetLeaderZones  actionKind = "set_leader_zones"
-
-	// These are the decisions of the placement job.
-	actionSetAvailability actionKind = "set_availability"
-	actionAssign          actionKind = "assign"
-	actionMove            actionKind = "move"
+	ActionCreate          ActionKind = "create"
+	ActionDestroy         ActionKind = "destroy"
+	ActionDeclareLost     ActionKind = "declare_lost"
+	ActionDecommission    ActionKind = "decommission"
+	ActionVacate          ActionKind = "vacate"
+	ActionFinalizeUpgrade ActionKind = "finalize_upgrade"
+	ActionPlace           ActionKind = "place"
+	ActionConfirmRepair   ActionKind = "confirm_repair"
+	ActionRecommission    ActionKind = "recommission"
+	ActionSetLeaderZones  ActionKind = "set_leader_zones"
 )
 
-// action is an operator's request, or a decision of the placement job.
-type action struct {
-	Kind  actionKind   `json:"kind"`
+// The decisions of the placement job.
+const (
+	ActionSetAvailability ActionKind = "set_availability"
+	ActionAssign          ActionKind = "assign"
+	ActionMove            ActionKind = "move"
+)
+
+// Action is an operator's request, or a decision of the placement job.
+type Action struct {
+	Kind  ActionKind   `json:"kind"`
 	Host  wire.HostID  `json:"host,omitempty"`
 	Group wire.GroupID `json:"group,omitempty"`
 	// Generation, State and Lineage are those that the group's record must have. For a host's record, Generation is
@@ -116,8 +103,22 @@ type action struct {
 	LeaderZones  []string               `json:"leader_zones,omitempty"`
 }
 
-// encodeJSON encodes one of this package's types. They hold only integers, strings and collections, so it cannot fail.
-func encodeJSON[T command | GroupRecord | message | stateContent | registryContent | handshakeInfo](value *T) []byte {
+// EncodeJSON encodes one of the catalog's types. They hold only integers, strings and collections, so it cannot fail.
+func EncodeJSON[T any](value *T) []byte {
 	data, _ := json.Marshal(value)
 	return data
 }
+
+// ConditionReport is a host's condition, as of the catalog's version Since.
+type ConditionReport struct {
+	Condition *placement.Condition `json:"condition"`
+	Since     uint64               `json:"since"`
+}
+
+// BuildAction returns an action that takes effect only if the record is still in the same state.
+func (r *GroupRecord) BuildAction(kind ActionKind) *Action {
+	return &Action{Kind: kind, Group: r.ID, Generation: r.Generation, State: r.State, Lineage: r.Lineage}
+}
+
+// MaxExchangeReplicas bounds a command to about 100 KiB.
+const MaxExchangeReplicas = 1024

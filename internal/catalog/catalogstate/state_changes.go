@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 )
 
 // maxRecentChanges covers the commands of several exchanges with each host.
-const maxRecentChanges = 32 * maxExchangeReplicas
+const maxRecentChanges = 32 * MaxExchangeReplicas
 
 // recentChanges lists the changes of group records after baseVersion, in ascending order of version. It is only an index,
 // so replicas may differ in it.

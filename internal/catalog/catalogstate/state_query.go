@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -10,8 +10,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// query asks for what has changed in the catalog.
-type query struct {
+// Query asks for what has changed in the catalog.
+type Query struct {
 	// Since is the Version of the previous answer, or zero.
 	Since uint64 `json:"since,omitempty"`
 	// Groups asks for these records, and GroupsOf for those that list one of these hosts, changed or not.
@@ -30,14 +30,14 @@ type query struct {
 	CountsDestinations bool `json:"count_destinations,omitempty"`
 }
 
-// answer holds the requested records, and those that concern the asking host and have changed.
-type answer struct {
+// Answer holds the requested records, and those that concern the asking host and have changed.
+type Answer struct {
 	Version                 uint64         `json:"version"`
 	Epoch                   uint64         `json:"epoch"`
 	LeaderZonesEpoch        uint64         `json:"leader_zones_epoch,omitempty"`
 	IsCollectingHostReports bool           `json:"filling,omitempty"`
 	MinProtocolVersion      uint64         `json:"min_protocol,omitempty"`
-	KnownHosts              hostSet        `json:"known_hosts,omitempty"` // empty if unchanged
+	KnownHosts              HostSet        `json:"known_hosts,omitempty"` // empty if unchanged
 	Hosts                   []HostRecord   `json:"hosts,omitempty"`
 	Groups                  []*GroupRecord `json:"groups,omitempty"` // ascending
 	DestinationCount        int            `json:"destinations,omitempty"`
@@ -46,8 +46,8 @@ type answer struct {
 	HasSharedHosts bool `json:"shared_hosts,omitempty"`
 }
 
-// findGroup returns the record of id among records, which ascend, or nil.
-func findGroup(records []*GroupRecord, id wire.GroupID) *GroupRecord {
+// FindGroup returns the record of id among records, which ascend, or nil.
+func FindGroup(records []*GroupRecord, id wire.GroupID) *GroupRecord {
 	i, exists := searchGroup(records, id)
 	if !exists {
 		return nil
@@ -59,10 +59,11 @@ func searchGroup(records []*GroupRecord, id wire.GroupID) (index int, exists boo
 	return slices.BinarySearchFunc(records, id, func(r *GroupRecord, id wire.GroupID) int { return cmp.Compare(r.ID, id) })
 }
 
-func (s *State) answerQuery(host wire.HostID, q *query) *answer {
+// AnswerQuery returns the answer to the query q of host.
+func (s *State) AnswerQuery(host wire.HostID, q *Query) *Answer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	a := &answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
+	a := &Answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
 	a.LeaderZonesEpoch = s.LeaderZonesEpoch
 	addGroups := func(ids iter.Seq[wire.GroupID], since uint64) {
 		for id := range ids {
@@ -96,11 +97,11 @@ func (s *State) answerQuery(host wire.HostID, q *query) *answer {
 
 // addHosts gives host the ids of all hosts, but only the records that it needs. Those of its contacts are among them,
 // so that each address is stored on several hosts, and reaches a later catalog.
-func (s *State) addHosts(a *answer, host wire.HostID, q *query) {
+func (s *State) addHosts(a *Answer, host wire.HostID, q *Query) {
 	ids := append([]wire.HostID{host}, q.Hosts...)
 	if s.Epoch > q.HostsSince {
 		a.KnownHosts = s.hostSet
-		ids = append(ids, selectContacts(s.hostIDs, host)...)
+		ids = append(ids, SelectContacts(s.hostIDs, host)...)
 	}
 	needsAll := s.IsCollectingHostReports && q.Since == 0 // the host names only those that the fill lacks
 	if needsAll || q.AllHosts || s.broadcastVersion > q.HostsSince {
@@ -110,15 +111,15 @@ func (s *State) addHosts(a *answer, host wire.HostID, q *query) {
 			}
 		}
 	}
-	for _, id := range sortHosts(ids) {
+	for _, id := range SortHosts(ids) {
 		if record, exists := s.Hosts[id]; exists {
 			a.Hosts = append(a.Hosts, record)
 		}
 	}
 }
 
-// listHostsToNotify returns the hosts that must act on what c has done. sinceVersion precedes c.
-func (s *State) listHostsToNotify(c *command, sinceVersion uint64) (hosts []wire.HostID) {
+// ListHostsToNotify returns the hosts that must act on what c has done. sinceVersion precedes c.
+func (s *State) ListHostsToNotify(c *Command, sinceVersion uint64) (hosts []wire.HostID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, enrollment := range c.Enrollments {
@@ -136,58 +137,95 @@ func (s *State) listHostsToNotify(c *command, sinceVersion uint64) (hosts []wire
 			}
 		}
 	}
-	return sortHosts(hosts)
+	return SortHosts(hosts)
 }
 
-// getProgress returns how far the state has advanced.
-func (s *State) getProgress() (stamp wire.CatalogStamp, version uint64) {
+// GetProgress returns how far the state has advanced.
+func (s *State) GetProgress() (stamp wire.CatalogStamp, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return wire.CatalogStamp{Lineage: s.Lineage, Epoch: s.Epoch}, s.Version
 }
 
-// listVoterCandidates returns every host that the catalog knows, in ascending order.
-func (s *State) listVoterCandidates() (candidates []voterCandidate) {
+// ListVoterCandidates returns every host that the catalog knows, in ascending order.
+func (s *State) ListVoterCandidates() (candidates []VoterCandidate) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range s.hostIDs {
 		record := s.Hosts[id]
-		candidates = append(candidates, voterCandidate{
-			host: id, zone: record.Zone, hasReplicas: s.voterCounts[id] > 0, isLeaving: record.IsLeaving,
-			isActive:  record.State == HostActive && record.DescribeForPlanner().Availability == placement.Live && !record.IsLeaving,
-			mustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
+		candidates = append(candidates, VoterCandidate{
+			Host: id, Zone: record.Zone, HasReplicas: s.voterCounts[id] > 0, IsLeaving: record.IsLeaving,
+			IsActive:  record.State == HostActive && record.DescribeForPlanner().Availability == placement.Live && !record.IsLeaving,
+			MustLeave: record.IsVacated || record.State == HostLost || record.IsDecommissioned,
 		})
 	}
 	return candidates
 }
 
-// getHost returns the record of id, or the zero value.
-func (s *State) getHost(id wire.HostID) HostRecord {
+// ReadGroup is GetGroup for a caller outside Apply.
+func (s *State) ReadGroup(id wire.GroupID) GroupRecord {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getGroup(id)
+}
+
+// GetHost returns the record of id, or the zero value.
+func (s *State) GetHost(id wire.HostID) HostRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.Hosts[id]
 }
 
-func (s *State) listHosts() []wire.HostID {
+// ListHosts returns the ids of all hosts in ascending order.
+func (s *State) ListHosts() []wire.HostID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.Clone(s.hostIDs)
 }
 
-// filterNewReports leaves out the memberships that the state has already. Every member of a group reports each one.
-func (s *State) filterNewReports(reports []report) []report {
+// FilterNewReports leaves out the memberships that the state has already. Every member of a group reports each one.
+func (s *State) FilterNewReports(reports []Report) []Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(reports), func(reported report) bool {
+	return slices.DeleteFunc(slices.Clone(reports), func(reported Report) bool {
 		record := s.getGroup(reported.Group)
 		addsPlacement := reported.VoterCount > 0 && record.VoterCount == 0 || reported.addsLeaderZones(&record)
 		return reported.Lineage != 0 && reported.Lineage == record.Lineage && reported.Index <= record.Index && !addsPlacement
 	})
 }
 
-// listPastMembers leaves out the decommissioned hosts.
-func (s *State) listPastMembers() []wire.HostID {
+// ListPastMembers leaves out the decommissioned hosts.
+func (s *State) ListPastMembers() []wire.HostID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(s.PastMembers), func(id wire.HostID) bool { return s.Hosts[id].IsDecommissioned })
+}
+
+// FindHost returns the record of id among records, which ascend, or the zero value.
+func FindHost(records []HostRecord, id wire.HostID) HostRecord {
+	i, exists := slices.BinarySearchFunc(records, id, func(r HostRecord, id wire.HostID) int { return cmp.Compare(r.ID, id) })
+	if !exists {
+		return HostRecord{}
+	}
+	return records[i]
+}
+
+// VoterCandidate is what the choice of the catalog's voters knows about one host.
+type VoterCandidate struct {
+	Host wire.HostID
+	Zone string
+	// HasReplicas says that the host votes in a group. Any other may be a spare that is switched off without notice, or
+	// a lost host that has yet to be emptied, so the catalog moves to it only if its last voter is being decommissioned.
+	HasReplicas                              bool
+	IsActive, IsSilent, MustLeave, IsLeaving bool
+}
+
+// ReadRecords returns all records, in ascending order.
+func (s *State) ReadRecords() (hosts []HostRecord, groups []*GroupRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range s.hostIDs {
+		hosts = append(hosts, s.Hosts[id])
+	}
+	return hosts, s.listRecords()
 }

@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"cmp"
@@ -58,39 +58,40 @@ type RecordedMove struct {
 	Index   uint64 `json:"index"`
 }
 
-// hasOutgoingVoters reports whether the membership is a joint one that removes a voter.
-func (m *Members) hasOutgoingVoters() bool { return len(m.Others) > len(m.Learners)+len(m.NonVoters) }
+// HasOutgoingVoters reports whether the membership is a joint one that removes a voter.
+func (m *Members) HasOutgoingVoters() bool { return len(m.Others) > len(m.Learners)+len(m.NonVoters) }
 
-func (m *Members) hasLearner(host wire.HostID) bool {
+// HasLearner reports whether host is among Learners.
+func (m *Members) HasLearner(host wire.HostID) bool {
 	return slices.ContainsFunc(m.Learners, func(learner wire.Learner) bool { return learner.Host == host })
 }
 
-// isMoveWaiting reports whether the group has a move, and has not reported its first step.
-func (r *GroupRecord) isMoveWaiting() bool { return r.Move != nil && r.Move.Index == r.Index }
+// IsMoveWaiting reports whether the group has a move, and has not reported its first step.
+func (r *GroupRecord) IsMoveWaiting() bool { return r.Move != nil && r.Move.Index == r.Index }
 
-// needsHost reports whether host is a member, or may become one through the move.
-func (r *GroupRecord) needsHost(host wire.HostID) bool {
-	return r.hasHost(host) || r.Move != nil && r.Move.Add == host
+// NeedsHost reports whether host is a member, or may become one through the move.
+func (r *GroupRecord) NeedsHost(host wire.HostID) bool {
+	return r.HasHost(host) || r.Move != nil && r.Move.Add == host
 }
 
-// allowsMove reports whether move, which was planned as if the changes in progress had finished, is valid already.
-func (r *GroupRecord) allowsMove(move placement.Move) bool {
-	if r.State != GroupCreated || r.Index == 0 || r.hasOutgoingVoters() {
+// AllowsMove reports whether move, which was planned as if the changes in progress had finished, is valid already.
+func (r *GroupRecord) AllowsMove(move placement.Move) bool {
+	if r.State != GroupCreated || r.Index == 0 || r.HasOutgoingVoters() {
 		return false
 	}
-	isCancellation := move.Add == 0 && r.hasLearner(move.Remove)
+	isCancellation := move.Add == 0 && r.HasLearner(move.Remove)
 	// The replacement of a leaving learner cannot wait for its promotion, nor a decommission for a learner that is never canceled.
 	isAwaited := func(l wire.Learner) bool {
 		return l.Replaces == move.Remove || l.Host == move.Add || !slices.Contains(r.listKeptLearners(), l.Host)
 	}
 	isNext := len(r.Learners) == 0 ||
-		move.Reason == placement.ReasonDecommission && (r.hasLearner(move.Remove) || !slices.ContainsFunc(r.Learners, isAwaited))
+		move.Reason == placement.ReasonDecommission && (r.HasLearner(move.Remove) || !slices.ContainsFunc(r.Learners, isAwaited))
 	return isCancellation || isNext && (r.Move == nil || r.Move.Add == 0) && r.fitsMove(move)
 }
 
 // fitsMove reports whether move removes a member, if any, and adds a host that does not vote.
 func (r *GroupRecord) fitsMove(move placement.Move) bool {
-	return (move.Remove == 0 || r.hasHost(move.Remove)) && !slices.Contains(r.Voters, move.Add)
+	return (move.Remove == 0 || r.HasHost(move.Remove)) && !slices.Contains(r.Voters, move.Add)
 }
 
 // followManualChange pins the group if Members shows a manual change that previous lacks. A move that was planned from
@@ -116,7 +117,7 @@ func (r *GroupRecord) isManualRemoval(previous *GroupRecord, host wire.HostID) b
 // followed the start of a decommission that moves the group.
 func (r *GroupRecord) listExcludedHosts(hosts []HostRecord) []wire.HostID {
 	isLeavingSinceEarlier := func(id wire.HostID) bool {
-		host := findHost(hosts, id)
+		host := FindHost(hosts, id)
 		return host.IsLeaving && host.LeavingVersion < r.PlacementVersion
 	}
 	if r.IsPinnedByChange && slices.ContainsFunc(r.ListHosts(), isLeavingSinceEarlier) {
@@ -142,8 +143,8 @@ func (r *GroupRecord) followMembership(previous *Members) {
 			departed = append(departed, host)
 		}
 	}
-	r.Departed = slices.DeleteFunc(sortHosts(departed), r.hasHost)
-	if r.Move != nil && (r.Lineage != r.Move.Lineage || !r.hasOutgoingVoters() && !r.hasLearner(r.Move.Add)) {
+	r.Departed = slices.DeleteFunc(SortHosts(departed), r.HasHost)
+	if r.Move != nil && (r.Lineage != r.Move.Lineage || !r.HasOutgoingVoters() && !r.HasLearner(r.Move.Add)) {
 		r.Move = nil
 	}
 	r.dropReachedTarget()
@@ -192,7 +193,7 @@ func BuildView(hosts []HostRecord, groups []*GroupRecord) *placement.View {
 			Target: r.Target, Excluded: r.listExcludedHosts(hosts), KeptLearners: r.listKeptLearners(),
 		}
 		switch {
-		case r.isMoveWaiting() && r.Move.Add != 0:
+		case r.IsMoveWaiting() && r.Move.Add != 0:
 			group.Learners = []wire.Learner{{Host: r.Move.Add, Replaces: r.Move.Remove}}
 		case len(r.Voters) > 0:
 		case r.State == GroupPending && r.VoterCount == 0 && (r.RequestedVoters != nil || len(r.Enrollments) > 0):
@@ -270,4 +271,46 @@ func listHostsWithUnlistedReplica(g *placement.Group, conditions map[wire.HostID
 		return hosts
 	}
 	return nil
+}
+
+// NeedsVoters reports whether r is a request for a managed group to which no voters have been assigned.
+func (r *GroupRecord) NeedsVoters() bool {
+	return r.State == GroupPending && r.VoterCount > 0 && r.RequestedVoters == nil
+}
+
+// IsLeftToAssigner reports whether r, which the last copy of the records has lacked, gets or has got its voters from
+// updateAssignments. That outdates the plan if it cannot choose them.
+func (r *GroupRecord) IsLeftToAssigner() bool {
+	isRequested := r.RequestID%2 == 1 // see getRecreationID
+	return r.VoterCount > 0 && isRequested && r.RestoringHost == 0 && r.PlacementVersion == 0 && len(r.Others) == 0
+}
+
+// IsPlaced reports whether the placement job may change the group's members even if no host is leaving.
+func (r *GroupRecord) IsPlaced() bool { return r.VoterCount > 0 || r.Target != nil || r.Move != nil }
+
+// ListFutureVoters returns, in ascending order, the voters that the group has once its changes have finished.
+func (r *GroupRecord) ListFutureVoters() []wire.HostID {
+	if r.State == GroupPending {
+		if r.RequestedVoters == nil && len(r.Enrollments) > 0 {
+			return r.Enrollments[0].Voters
+		}
+		return r.RequestedVoters
+	}
+	voters, learners := slices.Clone(r.Voters), r.Learners
+	if r.Move != nil {
+		learners = append(slices.Clip(learners), wire.Learner{Host: r.Move.Add, Replaces: r.Move.Remove})
+	}
+	for _, learner := range learners {
+		voters = slices.DeleteFunc(append(voters, learner.Host), func(host wire.HostID) bool {
+			return host == learner.Replaces || host == 0
+		})
+	}
+	return SortHosts(voters)
+}
+
+// IsSameExceptForSizes reports whether the planner sees no other difference than in disk space.
+func (r *HostRecord) IsSameExceptForSizes(other *HostRecord) bool {
+	host, otherHost := r.DescribeForPlanner(), other.DescribeForPlanner()
+	host.SpareBytes = otherHost.SpareBytes
+	return host == otherHost && slices.Equal(r.getCondition().Halted, other.getCondition().Halted)
 }

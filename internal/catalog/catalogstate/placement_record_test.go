@@ -1,4 +1,4 @@
-package catalog
+package catalogstate
 
 import (
 	"testing"
@@ -8,8 +8,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func (f *stateFixture) buildPlacement(voterCount int) *action {
-	place := f.getRecord().buildAction(actionPlace)
+func (f *stateFixture) buildPlacement(voterCount int) *Action {
+	place := f.getRecord().BuildAction(ActionPlace)
 	place.VoterCount, place.Since = voterCount, f.Version
 	return place
 }
@@ -18,7 +18,7 @@ func TestReportOfAManualChangeVoidsEarlierMovesAndPlacements(t *testing.T) {
 	f := newStateFixture()
 	f.reportMembers(Members{Lineage: 1, Index: 1, Term: 1, Voters: []wire.HostID{1, 2, 3}})
 	f.submitAction(f.buildPlacement(4))
-	move := &action{Kind: actionMove, Group: testGroupID, Move: placement.Move{Group: testGroupID, Add: 4}, Since: f.Version}
+	move := &Action{Kind: ActionMove, Group: testGroupID, Move: placement.Move{Group: testGroupID, Add: 4}, Since: f.Version}
 	f.submitAction(move)
 	move.Since = f.Version
 	delayedPlacement := f.buildPlacement(3)
@@ -27,7 +27,7 @@ func TestReportOfAManualChangeVoidsEarlierMovesAndPlacements(t *testing.T) {
 	f.reportMembers(changed)
 	f.submitAction(move)
 	f.submitAction(delayedPlacement)
-	if record := f.getRecord(); record.isPlaced() {
+	if record := f.getRecord(); record.IsPlaced() {
 		t.Errorf("the placement is %+v, expected a pinned group without a move", record.GroupPlacement)
 	}
 
