@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
@@ -50,15 +50,15 @@ func (o *AdoptOptions) adoptDirectory() error {
 	case o.Rejoin && o.NewClusterID != "":
 		return fmt.Errorf("AdoptOptions.NewClusterID is %q, but Rejoin is set too", o.NewClusterID)
 	case o.Rejoin:
-		return storage.UpdateHostStateOfCopy(log, catalog.RecordRejoin)
+		return storage.UpdateHostStateOfCopy(log, identity.RecordRejoin)
 	case o.NewClusterID != "":
 		if err := transport.CheckClusterID(o.NewClusterID); err != nil {
 			return err
 		}
 		// The adoption comes last, so that an interruption leaves no copy with votes in the original cluster.
-		if err := storage.ReplaceClusterID(log, o.NewClusterID, catalog.RecordClusterChange); err != nil {
+		if err := storage.ReplaceClusterID(log, o.NewClusterID, identity.RecordClusterChange); err != nil {
 			return err
 		}
 	}
-	return storage.Adopt(log, catalog.AdoptDirectory)
+	return storage.Adopt(log, identity.AdoptDirectory)
 }

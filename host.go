@@ -6,7 +6,7 @@ import (
 	"net"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/job"
@@ -22,7 +22,7 @@ type Host struct {
 	// These are the parts of core that the API reads directly.
 	engine      *engine.Engine
 	disk        *Disk
-	registry    *catalog.Registry
+	registry    *identity.Registry
 	agent       *engine.AgentRunner
 	quota       *admission.HostQuota
 	jobCounters *job.Counters

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -34,7 +34,7 @@ func AcceptDataLossFS(filesystem vfs.FS, path string, groups ...GroupID) error {
 				return fmt.Errorf("group %d is not stored in this directory: %w", id, ErrGroupNotFound)
 			}
 		}
-		return catalog.AcceptLoss(&stored.State, convertIDs[wire.GroupID](groups))
+		return identity.AcceptLoss(&stored.State, convertIDs[wire.GroupID](groups))
 	})
 	return wrapError(err, "accept the data loss of %q", path)
 }

@@ -5,37 +5,13 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 )
 
-// acceptedLoss lets the host create lost groups again. It outlasts restarts, until no group is left that it covers.
-type acceptedLoss struct {
-	Tombstones []wire.GroupID `json:"tombstones,omitempty"`
-	// Excluded lists, in ascending order, the groups that have had data or were destroyed since the acceptance.
-	Excluded []wire.GroupID `json:"excluded,omitempty"`
-}
-
-// AcceptLoss changes state so that the host creates the groups again that it starts as an initial voter, and of which
-// no member has any data. If the host has a tombstone of a group, tombstones must list it.
-func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
-	content, err := decodeRegistry(state)
-	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
-	state.Registry = catalogstate.EncodeJSON(&content)
-	return err
-}
-
-// coversReplica reports whether l, which may be nil, applies to the group of r.
-func (l *acceptedLoss) coversReplica(r *replica) bool {
-	return !l.excludesGroup(r.id) && (!r.summary.IsTombstone || slices.Contains(l.Tombstones, r.id))
-}
-
-// excludesGroup reports whether l is nil, or has ended for the group id.
-func (l *acceptedLoss) excludesGroup(id wire.GroupID) bool {
-	if l == nil {
-		return true
-	}
-	_, isExcluded := slices.BinarySearch(l.Excluded, id)
-	return isExcluded
+// isLossAccepted reports whether the operator has accepted the loss of the group of r.
+func (a *Agent) isLossAccepted(r *replica) bool {
+	l := a.stored.AcceptedLoss
+	return !l.ExcludesGroup(r.id) && (!r.summary.IsTombstone || slices.Contains(l.Tombstones, r.id))
 }
 
 // narrowAcceptedLoss excludes the group of r once it is known not to be lost, since nobody has accepted a later loss.
@@ -49,28 +25,27 @@ func (a *Agent) narrowAcceptedLoss(r *replica) {
 		a.Cancel(r.recreation, errors.New("the group is no longer lost"))
 	}
 	if i, isExcluded := slices.BinarySearch(loss.Excluded, r.id); !isExcluded {
-		a.registry.update(func(*registryContent) { loss.Excluded = slices.Insert(loss.Excluded, i, r.id) })
+		a.registry.Update(func(*identity.Content) { loss.Excluded = slices.Insert(loss.Excluded, i, r.id) })
 	}
 }
 
 // expireAcceptedLoss deletes an acceptance that covers none of the groups which the host stores or is a member of.
 func (a *Agent) expireAcceptedLoss() {
-	loss := a.stored.AcceptedLoss
-	if loss == nil {
+	if a.stored.AcceptedLoss == nil {
 		return
 	}
-	if !a.canEnroll() || a.isProgramStarting() || slices.ContainsFunc(a.replicas.list, loss.coversReplica) {
+	if !a.canEnroll() || a.isProgramStarting() || slices.ContainsFunc(a.replicas.list, a.isLossAccepted) {
 		a.replicas.hasUnsettled = true
 		return
 	}
-	a.registry.update(func(content *registryContent) { content.AcceptedLoss = nil })
+	a.registry.Update(func(content *identity.Content) { content.AcceptedLoss = nil })
 }
 
 // recreateIfAccepted creates a lost group again, if the operator has accepted its loss.
 func (a *Agent) recreateIfAccepted(r *replica, record *catalogstate.GroupRecord) {
 	voters := r.summary.Group.InitialVoters
 	isLost := r.summary.IsLost && record.State == catalogstate.GroupCreated
-	if isLost && r.recreation == nil && slices.Contains(voters, a.self) && a.stored.AcceptedLoss.coversReplica(r) {
+	if isLost && r.recreation == nil && slices.Contains(voters, a.self) && a.isLossAccepted(r) {
 		create := a.buildCreateAction(record, voters, record.VoterCount)
 		create.RequestID = a.getRecreationID()
 		r.recreation = a.startRecreation(r, create)
@@ -109,5 +84,5 @@ func (a *Agent) getRecreationID() uint64 { return uint64(a.self) << 1 }
 // data. The request may commit at any later time, but creates nothing without this host's enrollment.
 func (a *Agent) isRecreationWithdrawn(r *replica) bool {
 	return r.record != nil && r.record.RequestID != 0 && r.record.RequestID == a.getRecreationID() &&
-		a.stored.AcceptedLoss.excludesGroup(r.id)
+		a.stored.AcceptedLoss.ExcludesGroup(r.id)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -19,7 +20,7 @@ func TestAcceptedLossOutlastsARestartButCoversNoLaterLoss(t *testing.T) {
 	} {
 		f, state := newFillFixture(t, 1), &wire.HostState{Incarnation: wire.InheritedIncarnation}
 		f.applyCommand(&catalogstate.Command{Reports: []catalogstate.Report{{Group: testGroupID, Members: catalogstate.Members{Lineage: 5, Index: 1}}}})
-		if err := AcceptLoss(state, nil); err != nil {
+		if err := identity.AcceptLoss(state, nil); err != nil {
 			t.Fatal(err)
 		}
 		f.startAgent(t, 1, state)

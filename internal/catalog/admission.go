@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -19,7 +20,7 @@ type storedAdmission struct {
 
 // ReadAdmission returns the encoded storedAdmission of the registry in state.
 func ReadAdmission(state *wire.HostState) ([]byte, error) {
-	content, err := decodeRegistry(state)
+	content, err := identity.DecodeRegistry(state)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 // Package catalog records which hosts and groups a cluster has, so that no group is created twice.
 //
 // The catalog is an internal group, whose state machine is in package catalogstate. Agent is every host's client of it, and its
-// server on the hosts that hold a replica. Registry is what a host stores about its cluster. The package has no goroutine, clock
-// or I/O, so the simulator runs the production code. Nothing here is on the path of a proposal, a read, an election, a
+// server on the hosts that hold a replica. Package identity holds what a host stores about its cluster. There is no goroutine,
+// clock or I/O, so the simulator runs the production code. Nothing here is on the path of a proposal, a read, an election, a
 // membership change or a restart. See journal/catalog.md.
 package catalog
 
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -48,7 +49,7 @@ type Config struct {
 	// Fanout is that of the tree of hosts. Zero stands for DefaultFanout.
 	Fanout      int
 	Random      *rand.Rand
-	Registry    *Registry
+	Registry    *identity.Registry
 	Environment Environment
 }
 
@@ -57,9 +58,9 @@ type Agent struct {
 	config      Config
 	self        wire.HostID
 	environment Environment
-	registry    *Registry
+	registry    *identity.Registry
 	// stored is the registry's content. Only the agent changes its fields other than Peers, so it reads them unlocked.
-	stored *registryContent
+	stored *identity.Content
 	// postedRevision is the last revision of the registry that was passed to the loop.
 	postedRevision uint64
 	// revokedHosts lists the hosts that a recovery of this directory has declared lost.
@@ -103,10 +104,10 @@ type Agent struct {
 func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent {
 	config.Fanout = cmp.Or(config.Fanout, DefaultFanout)
 	a := &Agent{
-		config: config, self: config.Registry.config.Host, environment: config.Environment, registry: config.Registry,
-		stored: &config.Registry.content, now: now, startedAt: now,
+		config: config, self: config.Registry.GetConfig().Host, environment: config.Environment, registry: config.Registry,
+		stored: config.Registry.GetContent(), now: now, startedAt: now,
 		replicas: replicas{byID: map[wire.GroupID]*replica{}}, surveys: newSurveys(config.Random),
-		poller: newPoller(), restoreComparison: newRestoreComparison(config.Registry.content.RestoredGroups),
+		poller: newPoller(), restoreComparison: newRestoreComparison(config.Registry.GetContent().RestoredGroups),
 		client: client{hosts: map[wire.HostID]catalogstate.HostRecord{}}, availabilityObservations: map[wire.HostID]availabilityObservation{},
 	}
 	for _, peer := range stored.Peers {
@@ -121,7 +122,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	a.publishExclusion() // before the program can start a group
 	a.haltBesideSecondCluster()
 	if stored.WasIntactFormat1 && a.stored.IsNew {
-		a.registry.update(func(content *registryContent) { content.IsFromFormat1 = true })
+		a.registry.Update(func(content *identity.Content) { content.IsFromFormat1 = true })
 	}
 	a.observeHost(loop.HostSummary{Incarnation: stored.State.Incarnation}) // a call may precede the loop's first step
 	return a
@@ -175,12 +176,12 @@ func (a *Agent) Step(now time.Duration, observations *loop.Observations) {
 	a.isIdle = a.deadline == raft.Never
 	a.lookUpEmptyReplicas()
 	a.advancePoll()
-	a.registry.catalogState.Store(a.server.state)
+	a.registry.SetCatalogState(a.server.state)
 	a.postRegistry()
 }
 
 func (a *Agent) postRegistry() {
-	if event, hasChanged := a.registry.encodeIfChanged(a.postedRevision); hasChanged {
+	if event, hasChanged := a.registry.EncodeIfChanged(a.postedRevision); hasChanged {
 		a.postedRevision = event.Revision
 		a.environment.PostEvent(event)
 	}
@@ -212,19 +213,18 @@ func (a *Agent) observeHost(host loop.HostSummary) {
 	previous := a.host
 	a.host = host
 	if host.IsProtocol6Finalized {
-		a.registry.finalizeProtocol6() // a frame may have brought it
-		a.registry.isProtocol6Finalized.Store(true)
+		a.registry.ConfirmProtocol6()
 	}
 	if host.HasDiskFault != previous.HasDiskFault {
 		a.expeditePoll()
 	}
 	if host.IdentityResets != previous.IdentityResets {
-		a.registry.update(func(content *registryContent) { content.MayLackGroups = true })
+		a.registry.Update(func(content *identity.Content) { content.MayLackGroups = true })
 		a.abandonExchange() // it may offer ids that are void now
 	}
 	if host.Incarnation != previous.Incarnation {
 		a.joinedAt = a.now
-		a.registry.setIncarnation(host.Incarnation)
+		a.registry.SetIncarnation(host.Incarnation)
 		a.abandonExchange()
 		a.surveys.discovery = survey{}
 		if host.Incarnation != wire.InheritedIncarnation {
@@ -247,7 +247,7 @@ func (a *Agent) learnCatalog(members *catalogstate.Members) {
 	if isNewLineage && a.server.state != nil {
 		a.rememberHosts(a.server.state.ListHosts())
 	}
-	revision := a.registry.update(func(content *registryContent) {
+	revision := a.registry.Update(func(content *identity.Content) {
 		content.Catalog = *members
 		if isNewLineage {
 			content.Epoch = 0

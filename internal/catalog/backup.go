@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
-	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -66,30 +66,9 @@ func (a *Agent) ListForgottenGroups(records []*catalogstate.GroupRecord) (forgot
 	return forgotten
 }
 
-// EncodeRestoredRegistry returns the registry of the directory of host, after a restore of backups with groups. Like an
-// initialized cluster, a restored one has no earlier release to roll back to, so it begins with the current rules.
-func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omissions storage.Omissions) []byte {
-	content := registryContent{MinProtocolVersion: catalogstate.CurrentRules, RestoredVoterCounts: map[wire.GroupID]int{}}
-	for i := range groups {
-		group := &groups[i]
-		members := catalogstate.DescribeMembership(group.Snapshot.Membership, false)
-		members.Term = 0 // so that it never supersedes the report of a replica, whose host may have had another backup
-		content.RestoredGroups = append(content.RestoredGroups, catalogstate.Report{
-			Group: group.ID, Members: members, VoterCount: group.VoterCount, LeaderZones: group.LeaderZones,
-		})
-		if group.VoterCount > 0 && members.HasHost(host) {
-			content.RestoredVoterCounts[group.ID] = group.VoterCount
-		}
-	}
-	content.storeOmissions(omissions)
-	return catalogstate.EncodeJSON(&content)
-}
-
 // getRestoredVoterCount returns the voter count that the report of a restored group carries, or zero.
 func (a *Agent) getRestoredVoterCount(id wire.GroupID) int {
-	a.registry.mutex.Lock()
-	defer a.registry.mutex.Unlock()
-	return a.registry.content.RestoredVoterCounts[id]
+	return a.stored.RestoredVoterCounts[id]
 }
 
 // forgetRestoredVoterCount follows the answer to this host's report of r, so that a later catalog does not undo an
@@ -97,6 +76,6 @@ func (a *Agent) getRestoredVoterCount(id wire.GroupID) int {
 func (a *Agent) forgetRestoredVoterCount(r *replica) {
 	isObsolete := r.record.State != catalogstate.GroupPending && r.reported != nil || r.record.Generation > 0
 	if isObsolete && a.getRestoredVoterCount(r.id) > 0 {
-		a.registry.update(func(content *registryContent) { delete(content.RestoredVoterCounts, r.id) })
+		a.registry.Update(func(content *identity.Content) { delete(content.RestoredVoterCounts, r.id) })
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -109,7 +110,7 @@ func (a *Agent) startRequest(c *caller, received forwardedRequest) *inboundReque
 		return r
 	}
 	// The forwarder has had the handshake, but may not have heard of an exclusion yet.
-	isExcluded := r.Host != c.host && a.registry.checkAdmission(r.Host, &handshakeInfo{
+	isExcluded := r.Host != c.host && a.registry.CheckAdmission(r.Host, &identity.HandshakeInfo{
 		IsNew: r.Request.IsNew, JoinedAt: r.Request.JoinedAt,
 	}) != nil
 	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.IsEmpty() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -115,7 +116,7 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 		c.catalogDeltaLog.addDestroyedGroup(id, version)
 	}
 	a.resolveNewContacts(n.KnownHosts)
-	a.registry.update(func(content *registryContent) {
+	a.registry.Update(func(content *identity.Content) {
 		content.Epoch = n.Epoch
 		content.MinProtocolVersion = max(content.MinProtocolVersion, n.MinProtocolVersion)
 	})
@@ -124,7 +125,7 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 // resolveNewContacts remembers hosts, and fetches the records of the new ones among this host's contacts, so that each
 // address is stored on several hosts. The id of a member of the catalog is known before it has a record.
 func (a *Agent) resolveNewContacts(hosts catalogstate.HostSet) {
-	previous, peers := a.stored.KnownHosts, a.registry.getPeers()
+	previous, peers := a.stored.KnownHosts, a.registry.GetPeers()
 	a.rememberHostSet(hosts)
 	contacts := catalogstate.SelectContacts(a.stored.KnownHosts.ListHosts(), a.self)
 	a.resolveHosts(slices.DeleteFunc(contacts, func(host wire.HostID) bool {

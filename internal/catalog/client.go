@@ -27,7 +27,7 @@ type exchange struct {
 	request  exchangeRequest
 	replicas []*replica
 	calls    []*Call
-	// restoredReportCount counts the reports of request that are from registryContent.RestoredGroups.
+	// restoredReportCount counts the reports of request that are from identity.Content.RestoredGroups.
 	restoredReportCount int
 }
 
@@ -48,7 +48,7 @@ type client struct {
 	// version is that of the last answer, or zero.
 	version                 uint64
 	isCollectingHostReports bool
-	// restoredReportCount counts the registryContent.RestoredGroups that the catalog has been told. hasRestoredGroups
+	// restoredReportCount counts the identity.Content.RestoredGroups that the catalog has been told. hasRestoredGroups
 	// says that some host has told it all of them, and that the cluster has had no earlier catalog.
 	restoredReportCount int
 	hasRestoredGroups   bool

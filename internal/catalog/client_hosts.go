@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func (a *Agent) buildRegistration() *catalogstate.Registration {
 	if !a.client.isCollectingHostReports {
 		return r
 	}
-	peers, hosts := a.registry.getPeers(), a.listKnownHosts()
+	peers, hosts := a.registry.GetPeers(), a.listKnownHosts()
 	for _, host := range a.stored.KnownHosts.ListHosts() {
 		if host != a.self {
 			hosts = append(hosts, host)
@@ -23,9 +24,9 @@ func (a *Agent) buildRegistration() *catalogstate.Registration {
 	}
 	for _, host := range catalogstate.SortHosts(append(hosts, a.revokedHosts...)) {
 		named := catalogstate.HostRecord{ID: host, State: catalogstate.HostAwaited, Exclusion: peers[host].Exclusion}
-		named.Address = a.registry.getSharedAddress(host)
+		named.Address = a.registry.GetSharedAddress(host)
 		// A host that an earlier catalog listed as lost may have rejoined since, so it is awaited.
-		if slices.Contains(a.revokedHosts, host) && !a.stored.Recovery.isRefusedFor(host) {
+		if slices.Contains(a.revokedHosts, host) && !a.stored.Recovery.IsRefusedFor(host) {
 			named.State = catalogstate.HostLost
 		}
 		// Otherwise every host would write every other one to the catalog's log.
@@ -44,7 +45,7 @@ func (a *Agent) rememberHosts(hosts []wire.HostID) { a.rememberHostSet(catalogst
 
 func (a *Agent) rememberHostSet(hosts catalogstate.HostSet) {
 	if merged := catalogstate.MergeRanges(a.stored.KnownHosts, hosts); !slices.Equal(merged, a.stored.KnownHosts) {
-		a.registry.update(func(content *registryContent) { content.KnownHosts = merged })
+		a.registry.Update(func(content *identity.Content) { content.KnownHosts = merged })
 	}
 }
 
@@ -71,7 +72,7 @@ func (a *Agent) storeHosts(received *catalogstate.Answer, hasRegistered bool) {
 	if received.Epoch == a.stored.Epoch && !isJoining && !isNewlyRegistered {
 		return
 	}
-	revision := a.registry.update(func(content *registryContent) {
+	revision := a.registry.Update(func(content *identity.Content) {
 		content.Epoch = received.Epoch
 		content.MinProtocolVersion = max(content.MinProtocolVersion, received.MinProtocolVersion)
 		if isJoining {
@@ -93,7 +94,7 @@ func (a *Agent) storePeer(record *catalogstate.HostRecord) {
 		a.revokedHosts = slices.DeleteFunc(a.revokedHosts, func(host wire.HostID) bool { return host == record.ID })
 	}
 	var hasNewAddress, hasNewExclusion bool
-	a.registry.updatePeer(record.ID, func(peer *peerRecord) {
+	a.registry.UpdatePeer(record.ID, func(peer *identity.PeerRecord) {
 		hasNewAddress = record.Address != "" && record.Address != peer.Registered
 		if hasNewAddress {
 			peer.Registered = record.Address

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -23,14 +24,7 @@ const (
 	unwatchedRunCount = 2
 )
 
-// unstableRuns counts a host's runs since the last one that was found stable, including the present one.
-type unstableRuns struct {
-	Count int `json:"count"`
-	// FirstStart is the wall-clock time, in microseconds, at which the first watched one began.
-	FirstStart uint64 `json:"first_start,omitempty"`
-}
-
-func (r unstableRuns) hasManyRuns() bool { return r.Count > unwatchedRunCount+minCrashCount }
+func hasManyRuns(r identity.UnstableRuns) bool { return r.Count > unwatchedRunCount+minCrashCount }
 
 // conditionReporter decides when the host has failed in a way that no probe can see.
 type conditionReporter struct {
@@ -48,7 +42,7 @@ type conditionReporter struct {
 func (a *Agent) maintainCondition() {
 	c, measured := &a.condition, a.host.Condition
 	isCrashing := a.countUnstableRuns()
-	if isRestarting := a.stored.UnstableRuns.hasManyRuns(); isRestarting != c.isRestarting {
+	if isRestarting := hasManyRuns(a.stored.UnstableRuns); isRestarting != c.isRestarting {
 		c.isRestarting = isRestarting
 		a.environment.PostEvent(loop.SetRestarting{IsRestarting: isRestarting})
 	}
@@ -80,7 +74,7 @@ func (a *Agent) maintainCondition() {
 func (a *Agent) countUnstableRuns() (isCrashing bool) {
 	if !a.condition.hasCountedRun {
 		a.condition.hasCountedRun = true
-		a.registry.update(func(content *registryContent) {
+		a.registry.Update(func(content *identity.Content) {
 			if content.UnstableRuns.Count++; content.UnstableRuns.Count == unwatchedRunCount+1 {
 				content.UnstableRuns.FirstStart = a.environment.GetUnixMicroseconds()
 			}
@@ -92,12 +86,12 @@ func (a *Agent) countUnstableRuns() (isCrashing bool) {
 	}
 	stableTime := max(a.config.DeadHostTimeout/stableRunDivisor, minStableTimeouts*a.config.ElectionTimeout)
 	if a.now >= a.startedAt+stableTime { // the steps of the poll are frequent enough to notice that
-		a.registry.update(func(content *registryContent) { content.UnstableRuns = unstableRuns{} })
+		a.registry.Update(func(content *identity.Content) { content.UnstableRuns = identity.UnstableRuns{} })
 		return false
 	}
 	untilStart := time.Duration(int64(a.environment.GetUnixMicroseconds()-runs.FirstStart))*time.Microsecond -
 		(a.now - a.startedAt)
-	return runs.hasManyRuns() && untilStart >= a.config.DeadHostTimeout
+	return hasManyRuns(runs) && untilStart >= a.config.DeadHostTimeout
 }
 
 // buildConditionReport returns nil unless the catalog's record of the condition is outdated.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -59,7 +60,7 @@ func (f *trafficFixture) applyCommand(c catalogstate.Command) {
 // startAgent returns the agent of host, which is registered and has nothing to ask.
 func (f *trafficFixture) startAgent(host wire.HostID) (*Agent, *recordingEnvironment) {
 	stored := &wire.StoredHost{State: wire.HostState{Incarnation: trafficLineage}}
-	registry, err := NewRegistry(RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, &stored.State)
+	registry, err := identity.NewRegistry(identity.RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, &stored.State)
 	if err != nil {
 		f.t.Fatal(err)
 	}

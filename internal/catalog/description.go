@@ -20,7 +20,7 @@ type Description struct {
 // Describe returns what the host has stored, and what the catalog has last said.
 func (a *Agent) Describe() Description {
 	d := Description{Incarnation: a.host.Incarnation, Catalog: a.stored.Catalog}
-	peers := a.registry.getPeers()
+	peers := a.registry.GetPeers()
 	for _, host := range slices.Sorted(maps.Keys(peers)) {
 		if record, exists := a.client.hosts[host]; exists {
 			d.Hosts = append(d.Hosts, record)

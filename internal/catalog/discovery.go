@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (a *Agent) findFirstParent() []wire.HostID {
 		return forwarders[:1]
 	}
 	tree := a.getTree()
-	if voter := tree.configuredHosts.GetHost(int(uint64(a.self) % maxVoterCount)); voter != 0 && voter != a.self {
+	if voter := tree.configuredHosts.GetHost(int(uint64(a.self) % identity.MaxVoterCount)); voter != 0 && voter != a.self {
 		return []wire.HostID{voter}
 	}
 	return nil

@@ -1,6 +1,10 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -19,7 +23,7 @@ func (a *Agent) recordExclusion(code wire.RefusalCode) {
 		return
 	}
 	if a.isInitialized() { // an empty directory belongs to no cluster yet
-		a.registry.update(func(content *registryContent) {
+		a.registry.Update(func(content *identity.Content) {
 			content.IsDeclaredLost, content.IsDecommissioned = a.isDeclaredLost, a.isDecommissioned
 		})
 	}
@@ -37,11 +41,28 @@ func (a *Agent) publishExclusion() {
 // IsExcluded reports whether a peer has refused this host as lost or decommissioned, in this run or in an earlier one.
 func (a *Agent) IsExcluded() bool { return a.isDeclaredLost || a.isDecommissioned }
 
-// ReadExcludingVoters returns the last known voters of the catalog if state records an exclusion, and nil otherwise.
-func ReadExcludingVoters(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := decodeRegistry(state)
-	if err != nil || !content.IsDeclaredLost && !content.IsDecommissioned {
-		return nil, err
+// disconnectClone ends the connections that the host had made before it was found to be a clone.
+func (a *Agent) disconnectClone() {
+	if !a.hasDisconnectedClone && a.registry.IsClone() {
+		a.hasDisconnectedClone = true
+		for _, host := range slices.Sorted(maps.Keys(a.registry.GetPeers())) {
+			a.environment.Disconnect(host)
+		}
 	}
-	return content.Catalog.Voters, nil
+}
+
+// separateCopy makes a clone of a copy that has had a leader, because its logs no longer continue the original's.
+func (a *Agent) separateCopy() {
+	if a.host.HasHadLeader && a.registry.MarkCopyAsClone() {
+		a.hasDisconnectedClone = true // it has met no original
+	}
+}
+
+// haltBesideSecondCluster halts the replicas once checkForeignHosts fails.
+func (a *Agent) haltBesideSecondCluster() {
+	if a.secondClusterErr == nil {
+		if a.secondClusterErr = a.registry.CheckForeignHosts(); a.secondClusterErr != nil {
+			a.environment.PostEvent(loop.ExcludeHost{Err: a.secondClusterErr})
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -18,7 +19,7 @@ func (a *Agent) mayJoinCatalog() bool {
 	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == catalogstate.HostLost || own.IsDecommissioned
 }
 
-// listRestoredReports returns the next part of registryContent.RestoredGroups that the fill may lack.
+// listRestoredReports returns the next part of identity.Content.RestoredGroups that the fill may lack.
 func (a *Agent) listRestoredReports() []catalogstate.Report {
 	c := &a.client
 	if !c.isCollectingHostReports || c.hasRestoredGroups {
@@ -35,7 +36,7 @@ func (a *Agent) advanceRestoredReports(e *exchange) {
 	switch {
 	case len(a.stored.RestoredGroups) == 0:
 	case !c.isCollectingHostReports:
-		a.registry.update(func(content *registryContent) { content.RestoredGroups = nil })
+		a.registry.Update(func(content *identity.Content) { content.RestoredGroups = nil })
 	// A catalog with a higher counter has a predecessor, which may have created groups that the backups lack.
 	case c.restoredReportCount >= len(a.stored.RestoredGroups) && a.stored.Catalog.Lineage>>wire.LineageCounterShift == 1:
 		c.hasRestoredGroups = true

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -50,7 +51,7 @@ func newFillFixture(t *testing.T, hostCount wire.HostID) *fillFixture {
 
 func (f *fillFixture) startAgent(t *testing.T, host wire.HostID, state *wire.HostState) {
 	t.Helper()
-	registry, err := NewRegistry(RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, state)
+	registry, err := identity.NewRegistry(identity.RegistryConfig{Host: host, Peers: f.peers, OnChange: func() {}}, state)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -24,9 +25,9 @@ func TestEverySurveyAnswerOffersThePreparedReplica(t *testing.T) {
 func TestEmptiedHostStaysNewAcrossAnEarlyCrash(t *testing.T) {
 	var state wire.HostState
 	for range 2 {
-		registry, err := NewRegistry(RegistryConfig{Host: 1}, &state)
-		if err != nil || !registry.content.IsNew {
-			t.Fatalf("with incarnation %d, IsNew is %v and the error is %v", state.Incarnation, registry.content.IsNew, err)
+		registry, err := identity.NewRegistry(identity.RegistryConfig{Host: 1}, &state)
+		if err != nil || !registry.GetContent().IsNew {
+			t.Fatalf("with incarnation %d, IsNew is %v and the error is %v", state.Incarnation, registry.GetContent().IsNew, err)
 		}
 		state.Incarnation = 3
 	}

@@ -66,7 +66,7 @@ func (a *Agent) InitCluster() *Call {
 			call.finish(ErrClusterExists)
 			return
 		}
-		coordinator := a.registry.listInitialVoters()[0]
+		coordinator := a.registry.ListInitialVoters()[0]
 		status := cmp.Or(a.initialization.receivedStatus,
 			&initStatus{Reason: fmt.Sprintf("waiting for hosts [%d]", coordinator)})
 		if !hasRequested {
@@ -116,7 +116,7 @@ func (a *Agent) advanceInitialization() {
 	if a.isInitialized() || a.now >= i.requestedUntil {
 		return
 	}
-	voters, earlier := a.registry.listInitialVoters(), a.server.summary.Latest
+	voters, earlier := a.registry.ListInitialVoters(), a.server.summary.Latest
 	isComplete := a.surveyContacts(&i.contactSurvey)
 	request := surveyRequest{IsForInit: true}
 	if i.isRequestingOffers {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/snapshot"
@@ -22,7 +23,7 @@ import (
 type inventoryRequest struct {
 	// Recovered maps each group that the asker has recovered to the last entry from before that recovery.
 	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
-	// Replaced is storedRecovery.Replaced.
+	// Replaced is identity.Recovery.Replaced.
 	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
 	// IsForRebuild says that the asker runs a RebuildCatalog.
 	IsForRebuild bool `json:"for_rebuild,omitempty"`
@@ -132,7 +133,7 @@ func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
 	var decommissioned []wire.HostID
-	for host, peer := range a.registry.getPeers() {
+	for host, peer := range a.registry.GetPeers() {
 		if peer.IsDecommissioned {
 			decommissioned = append(decommissioned, host)
 		}
@@ -195,7 +196,7 @@ func (a *Agent) storeInventoryAnswer(host wire.HostID, answer *surveyAnswer) {
 	}
 	a.rememberHostSet(received.KnownHosts)
 	for _, host := range received.Decommissioned.ListHosts() {
-		a.registry.updatePeer(host, func(peer *peerRecord) { peer.IsDecommissioned = true })
+		a.registry.UpdatePeer(host, func(peer *identity.PeerRecord) { peer.IsDecommissioned = true })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -30,11 +31,11 @@ func (a *Agent) describeIsolation() error {
 		return err
 	}
 	if a.isDeclaredLost {
-		return describeDeclaredLoss(a.self)
+		return identity.DescribeDeclaredLoss(a.self)
 	}
 	if a.isInitialized() {
 		if a.client.failureCount > 0 && a.registry.IsAddressUnconfirmed() {
-			return cmp.Or(a.describeRefusal(), errAddressUnconfirmed)
+			return cmp.Or(a.describeRefusal(), identity.ErrAddressUnconfirmed)
 		}
 		if a.client.failureCount > 0 {
 			return a.describeRefusal()

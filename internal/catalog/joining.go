@@ -1,32 +1,11 @@
 package catalog
 
 import (
-	"maps"
-	"slices"
-
-	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // The agent of an empty host collects the evidence with which peer.Table decides whether it joins a cluster.
-
-// ListConfiguredContacts is ListContacts for RegistryConfig.Peers alone, to which no other host can add.
-func (r *Registry) ListConfiguredContacts() []wire.HostID {
-	return catalogstate.SelectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
-}
-
-// listLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned.
-func (r *Registry) listLostHosts() (hosts []wire.HostID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for host, peer := range r.content.Peers {
-		if peer.State == catalogstate.HostLost && !peer.IsDecommissioned {
-			hosts = append(hosts, host)
-		}
-	}
-	return catalogstate.SortHosts(hosts)
-}
 
 // collectJoinEvidence examines the message m of an initialized host to this empty one, before recordContact does.
 func (a *Agent) collectJoinEvidence(from wire.HostID, incarnation uint64, m *message) {

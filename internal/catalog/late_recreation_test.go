@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -12,7 +13,7 @@ func TestAcceptedLossCreatesNothingOnceTheGroupHasReturned(t *testing.T) {
 	for name, isInFlight := range map[string]bool{"queued request": false, "request in flight": true} {
 		f, state := newFillFixture(t, 1), &wire.HostState{Incarnation: wire.InheritedIncarnation}
 		f.applyCommand(&catalogstate.Command{Reports: []catalogstate.Report{{Group: testGroupID, Members: catalogstate.Members{Lineage: 5, Index: 1}}}})
-		if err := AcceptLoss(state, nil); err != nil {
+		if err := identity.AcceptLoss(state, nil); err != nil {
 			t.Fatal(err)
 		}
 		f.startAgent(t, 1, state)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,27 +14,17 @@ import (
 // that pin, and sends it in the same command as its report. This build creates none, and delivers those that it finds in
 // its registry or receives during an upgrade.
 
-// deferredPin asks to pin the group with Lineage, whose membership has changed at Index.
-type deferredPin struct {
-	Lineage uint64 `json:"lineage"`
-	Index   uint64 `json:"index"`
-	// Origin is the host on which the pin was requested. Since has the last version of the catalog that it, or a voter that
-	// answered it, had seen during the request as its Epoch, and is zero if they had seen none with this release.
-	Origin wire.HostID       `json:"origin"`
-	Since  wire.CatalogStamp `json:"since_stamp,omitzero"`
-}
-
-func (a *Agent) putDeferredPin(id wire.GroupID, pin deferredPin) {
-	a.registry.update(func(content *registryContent) {
+func (a *Agent) putDeferredPin(id wire.GroupID, pin identity.DeferredPin) {
+	a.registry.Update(func(content *identity.Content) {
 		if content.DeferredPins == nil {
-			content.DeferredPins = map[wire.GroupID]deferredPin{}
+			content.DeferredPins = map[wire.GroupID]identity.DeferredPin{}
 		}
 		content.DeferredPins[id] = pin
 	})
 }
 
 // storeDeferredPins takes the pins of another member.
-func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
+func (a *Agent) storeDeferredPins(pins map[wire.GroupID]identity.DeferredPin) {
 	for id, pin := range pins {
 		if a.replacesStoredPin(id, pin) {
 			a.putDeferredPin(id, pin)
@@ -42,7 +33,7 @@ func (a *Agent) storeDeferredPins(pins map[wire.GroupID]deferredPin) {
 }
 
 // replacesStoredPin reports whether pin takes precedence over the stored pin of group id, if there is one.
-func (a *Agent) replacesStoredPin(id wire.GroupID, pin deferredPin) bool {
+func (a *Agent) replacesStoredPin(id wire.GroupID, pin identity.DeferredPin) bool {
 	known := a.stored.DeferredPins[id]
 	if known.Lineage != pin.Lineage { // a former member may repeat the pin of a destroyed or recovered group
 		r := a.replicas.byID[id]
@@ -57,7 +48,7 @@ func (a *Agent) stampVersion(version uint64) wire.CatalogStamp {
 
 // isPinNeeded reports whether record is managed, and no later request has set its placement. Once the catalog has the
 // change, only the origin persists: the report may have come from a member without the pin.
-func (a *Agent) isPinNeeded(pin deferredPin, record *catalogstate.GroupRecord) bool {
+func (a *Agent) isPinNeeded(pin identity.DeferredPin, record *catalogstate.GroupRecord) bool {
 	lacksChange := record.Index < pin.Index
 	isPlacementEarlier := record.PlacementVersion <= pin.Since.Epoch
 	if pin.Since.Lineage != a.stored.Catalog.Lineage { // the versions of two catalogs are not comparable
@@ -88,7 +79,7 @@ func (a *Agent) maintainDeferredPins() {
 		pin, r := a.stored.DeferredPins[id], a.ensureReplica(id)
 		isUnrecorded := r.record == nil && r.recordAt != 0 && a.canEnroll()
 		if isUnrecorded || r.record != nil && !a.isPinNeeded(pin, r.record) {
-			a.registry.update(func(content *registryContent) { delete(content.DeferredPins, id) })
+			a.registry.Update(func(content *identity.Content) { delete(content.DeferredPins, id) })
 			continue
 		}
 		a.queueReplica(r)
@@ -98,7 +89,7 @@ func (a *Agent) maintainDeferredPins() {
 		// A host that the change has removed reports it too.
 		for _, host := range append(cmp.Or(r.record, &absentRecord).ListHosts(), r.summary.Latest.ListHosts()...) {
 			if messages[host] == nil {
-				messages[host] = &message{Pins: map[wire.GroupID]deferredPin{}}
+				messages[host] = &message{Pins: map[wire.GroupID]identity.DeferredPin{}}
 			}
 			messages[host].Pins[id] = pin
 		}

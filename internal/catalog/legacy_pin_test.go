@@ -6,17 +6,18 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 func TestPinOfTheStoredLineageTakesPrecedence(t *testing.T) {
-	current, former := deferredPin{Lineage: 5, Index: 3, Origin: 2}, deferredPin{Lineage: 9, Index: 8, Origin: 3}
-	for _, pins := range [][]deferredPin{{current, former}, {former, current}} {
+	current, former := identity.DeferredPin{Lineage: 5, Index: 3, Origin: 2}, identity.DeferredPin{Lineage: 9, Index: 8, Origin: 3}
+	for _, pins := range [][]identity.DeferredPin{{current, former}, {former, current}} {
 		agent := newFillFixture(t, 3).agents[1]
 		agent.observeReplica(&loop.ReplicaSummary{ID: 7, Latest: &wire.Membership{Lineage: current.Lineage}})
 		for _, pin := range pins {
-			agent.storeDeferredPins(map[wire.GroupID]deferredPin{7: pin})
+			agent.storeDeferredPins(map[wire.GroupID]identity.DeferredPin{7: pin})
 		}
 		if stored := agent.stored.DeferredPins[7]; stored != current {
 			t.Errorf("the stored pin is %+v after %+v, expected %+v", stored, pins, current)
@@ -32,7 +33,7 @@ func TestPinThatProtocolVersion5HasStoredIsRecorded(t *testing.T) {
 	if record.VoterCount != 3 {
 		t.Fatalf("VoterCount is %d before the pin, expected 3", record.VoterCount)
 	}
-	agent := &Agent{self: 1, stored: &registryContent{}}
+	agent := &Agent{self: 1, stored: &identity.Content{}}
 	encoded := fmt.Sprintf(`{"catalog":{"lineage":7},"seen_placement":{},"deferred_pins":{"%d":{"lineage":1,"index":5,"origin":2}}}`, testGroupID)
 	if err := json.Unmarshal([]byte(encoded), agent.stored); err != nil {
 		t.Fatal(err)

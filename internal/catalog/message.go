@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -16,7 +17,7 @@ type message struct {
 	Catalog   catalogstate.Members   `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
 
-	// IsNew is registryContent.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
+	// IsNew is identity.Content.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
 	IsNew             bool `json:"new_directory,omitempty"`
 	HasRestoredGroups bool `json:"restored,omitempty"`
 	// Relayed holds messages that the receiver passes on.
@@ -44,15 +45,15 @@ type message struct {
 	Survey       *surveyRequest `json:"survey,omitempty"`
 	SurveyAnswer *surveyAnswer  `json:"survey_answer,omitempty"`
 	// IsNotice says that the catalog has catalog delta for the recipient.
-	IsNotice      bool                         `json:"notice,omitempty"`
-	IsInitRequest bool                         `json:"init,omitempty"`
-	InitStatus    *initStatus                  `json:"init_status,omitempty"`
-	Rebuild       *rebuildRequest              `json:"rebuild,omitempty"`
-	Destroy       *destroyRequest              `json:"destroy,omitempty"`
-	Moves         []catalogstate.RecordedMove  `json:"moves,omitempty"`
-	Pins          map[wire.GroupID]deferredPin `json:"pins,omitempty"`
-	PinQuery      *pinQuery                    `json:"pin_query,omitempty"`
-	PinAnswer     *pinAnswer                   `json:"pin_answer,omitempty"`
+	IsNotice      bool                                  `json:"notice,omitempty"`
+	IsInitRequest bool                                  `json:"init,omitempty"`
+	InitStatus    *initStatus                           `json:"init_status,omitempty"`
+	Rebuild       *rebuildRequest                       `json:"rebuild,omitempty"`
+	Destroy       *destroyRequest                       `json:"destroy,omitempty"`
+	Moves         []catalogstate.RecordedMove           `json:"moves,omitempty"`
+	Pins          map[wire.GroupID]identity.DeferredPin `json:"pins,omitempty"`
+	PinQuery      *pinQuery                             `json:"pin_query,omitempty"`
+	PinAnswer     *pinAnswer                            `json:"pin_answer,omitempty"`
 }
 
 func (a *Agent) send(host wire.HostID, m *message) {
@@ -77,7 +78,7 @@ func (a *Agent) send(host wire.HostID, m *message) {
 
 func (a *Agent) addAddresses(m *message, hosts []wire.HostID) {
 	for _, host := range hosts {
-		m.addAddress(host, a.registry.getSharedAddress(host))
+		m.addAddress(host, a.registry.GetSharedAddress(host))
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
-	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -26,14 +25,6 @@ func (a *Agent) isCatalogReplaced() bool {
 // that before it enrolls, because Apply cannot until the upgrade is finalized.
 func (a *Agent) mayBeForgotten(record *catalogstate.GroupRecord) bool {
 	return record.RequestID == 0 && a.isCatalogReplaced()
-}
-
-// storeOmissions adds to a restored registry what its backups say about the groups that they lack.
-func (c *registryContent) storeOmissions(omissions storage.Omissions) {
-	c.HasUnlistedGroups = omissions.IsIncomplete
-	for _, id := range omissions.Groups {
-		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true})
-	}
 }
 
 // describeDestruction returns why the group of a destroyed record does not exist.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -36,10 +37,10 @@ func (a *Agent) hasOutdatedLineage(r *replica) bool {
 func (a *Agent) maintainOutdatedLineage(r *replica) {
 	lineage, isStored := a.stored.OutdatedLineages[r.id]
 	if isStored && r.isStored && (!a.hasOutdatedLineage(r) || r.record != nil && r.record.Lineage == lineage) {
-		a.registry.update(func(content *registryContent) { delete(content.OutdatedLineages, r.id) })
+		a.registry.Update(func(content *identity.Content) { delete(content.OutdatedLineages, r.id) })
 	}
 	if _, isConfirmed := r.checkOutdatedLog(); isConfirmed && !a.hasOutdatedLineage(r) {
-		a.registry.update(func(content *registryContent) {
+		a.registry.Update(func(content *identity.Content) {
 			if content.OutdatedLineages == nil {
 				content.OutdatedLineages = map[wire.GroupID]uint64{}
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -18,7 +19,7 @@ var ErrCatalogHasMajority = errors.New("the catalog still has a majority")
 
 // rebuildDelayTimeouts is the least time, in election timeouts, before a rebuild. The old catalog can hold an election
 // in it and answer through any of its members, and a host that was named as lost by mistake can object.
-const rebuildDelayTimeouts = maxVoterCount
+const rebuildDelayTimeouts = identity.MaxVoterCount
 
 // rebuildCall is the state of one RebuildCatalog.
 type rebuildCall struct {
@@ -55,9 +56,9 @@ func (a *Agent) rebuildCatalog(lostHosts []wire.HostID, finalizesUpgrade bool) *
 		advance: func(call *Call) {
 			switch {
 			case a.isDecommissioned: // no catalog answers such a host, so its silence proves nothing
-				call.finish(describeDecommission(a.self))
+				call.finish(identity.DescribeDecommission(a.self))
 			case a.isDeclaredLost:
-				call.finish(describeDeclaredLoss(a.self))
+				call.finish(identity.DescribeDeclaredLoss(a.self))
 			case !a.isInitialized():
 				call.finish(errors.New("this host is empty; rebuild the catalog on one that has data"))
 			case a.stored.Catalog.Lineage != r.lineage && r.bootstrapHost != 0:

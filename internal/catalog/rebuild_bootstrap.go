@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -24,12 +25,6 @@ type rebuildRequest struct {
 // rebuildLeaseTimeouts is the time, in election timeouts, for which a request keeps the bootstrap host working. A bootstrap host that
 // resumed much later, after a crash or a stalled disk, could replace a catalog whose hosts have returned.
 const rebuildLeaseTimeouts = 2
-
-// savedCatalog marks an unfinished rebuild in the registry, and keeps the copy that its replica no longer has.
-type savedCatalog struct {
-	Version  wire.CatalogStamp `json:"version,omitzero"`
-	Snapshot []byte            `json:"snapshot,omitempty"`
-}
 
 // bootstrapHost is a host's progress with a rebuildRequest.
 type bootstrapHost struct {
@@ -84,7 +79,7 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 		return
 	}
 	if received.FinalizesUpgrade {
-		a.registry.finalizeProtocol6()
+		a.registry.FinalizeProtocol6()
 	}
 	if !f.isFinished && (a.now >= f.requestedUntil || f.request.Lineage != received.Lineage) {
 		*f = bootstrapHost{request: *received}
@@ -113,7 +108,7 @@ func (a *Agent) advanceBootstrapHost() {
 		f.hasSaved = true
 		f.replacedLineage = cmp.Or(a.server.summary.Latest, tombstoneMembership).Lineage
 		saved := a.saveCatalogCopy()
-		f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = saved })
+		f.revision = a.registry.Update(func(content *identity.Content) { content.SavedCatalog = saved })
 	case a.hasUnannouncedCatalog() && a.server.summary.Latest.Lineage == f.replacedLineage:
 		a.discardCatalogLog() // of a recovery or an earlier request, which may have named other hosts
 	case a.hasUnannouncedCatalog() && a.server.group != nil && a.server.group.GetView().IsServing:
@@ -133,20 +128,20 @@ func (a *Agent) abandonRebuild() {
 	case a.hasUnannouncedCatalog():
 		a.discardCatalogLog()
 	case saved.Snapshot == nil || hasAnswer && answered.IsNewerThan(saved.Version):
-		a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
+		a.registry.Update(func(content *identity.Content) { content.SavedCatalog = nil })
 	}
 }
 
-func (a *Agent) saveCatalogCopy() *savedCatalog {
+func (a *Agent) saveCatalogCopy() *identity.SavedCatalog {
 	version, state := a.findCatalogCopy()
 	if state == nil {
-		return cmp.Or(a.stored.SavedCatalog, &savedCatalog{})
+		return cmp.Or(a.stored.SavedCatalog, &identity.SavedCatalog{})
 	}
 	// Neither call can fail: the state has only plain values, and the buffer is in memory.
 	var buffer bytes.Buffer
 	snapshot, _ := state.Snapshot()
 	_, _ = snapshot.WriteTo(&buffer)
-	return &savedCatalog{Version: version, Snapshot: buffer.Bytes()}
+	return &identity.SavedCatalog{Version: version, Snapshot: buffer.Bytes()}
 }
 
 // fillRebuiltCatalog proposes one command at a time to the new replica, which nothing else writes to yet.
@@ -173,7 +168,7 @@ func (a *Agent) fillRebuiltCatalog() {
 			for _, host := range f.request.LostHosts {
 				a.storePeer(new(s.state.GetHost(host)))
 			}
-			f.revision = a.registry.update(func(content *registryContent) { content.SavedCatalog = nil })
+			f.revision = a.registry.Update(func(content *identity.Content) { content.SavedCatalog = nil })
 			return
 		}
 	}

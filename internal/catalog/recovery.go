@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -16,125 +17,7 @@ import (
 // replica is reported and leads only after an inventory. A recovered catalog would supersede a running one, so it is
 // announced only after an inventory too.
 
-// storedRecovery is what a recovery leaves in the registry, until each replica that it has promoted has led.
-type storedRecovery struct {
-	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
-	// HostsWithoutHeldFence lists those of LostHosts for which no fence has been stored since the last check. Any fence
-	// that they have is that of a recovery that may have served.
-	HostsWithoutHeldFence []wire.HostID `json:"without_held_fence,omitempty"`
-	// SkippedHosts are not awaited by the inventory. Unlike LostHosts, they keep their votes.
-	SkippedHosts []wire.HostID `json:"skipped_hosts,omitempty"`
-	// Survivors lists the other hosts whose logs the recovery has compared with this host's.
-	Survivors []wire.HostID `json:"survivors,omitempty"`
-	// CatalogLineage is that of the catalog to which the host was bound before, or zero.
-	CatalogLineage uint64 `json:"catalog_lineage,omitempty"`
-	// Replaced maps each group of which the recovery has promoted or discarded a replica to the lineage that it had.
-	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
-	// IsChecked says that no lost host has objected in time. Until then the recovery has no effect on other hosts.
-	// ObjectingHosts still vote in a replaced group. Their later silence proves nothing, so only the operator clears it.
-	IsChecked      bool          `json:"checked,omitempty"`
-	ObjectingHosts []wire.HostID `json:"objecting,omitempty"`
-	// IsAbandoned says that the host has had no promoted replica since an objection. The record then only holds back the
-	// fences, and keeps Replaced for a repetition, whose reports no longer have those lineages.
-	IsAbandoned bool `json:"abandoned,omitempty"`
-}
-
-// RecordRecovery adds lostHosts, survivors and replaced to the recovery in state. A zero in replaced keeps the recorded
-// lineage. If replaced is empty, it changes only a state that has a recovery. The hosts of an abandoned one are dropped.
-// The caller stores a fence for each of lostHosts, unless replaced is empty.
-func RecordRecovery(
-	state *wire.HostState, lostHosts, survivors []wire.HostID, replaced map[wire.GroupID]uint64,
-) (hasChanged bool, err error) {
-	content, err := decodeRegistry(state)
-	if err != nil || content.Recovery == nil && len(replaced) == 0 {
-		return false, err
-	}
-	previous := cmp.Or(content.Recovery, &storedRecovery{CatalogLineage: content.Catalog.Lineage})
-	if abandoned := previous; abandoned.IsAbandoned {
-		previous = &storedRecovery{CatalogLineage: content.Catalog.Lineage, ObjectingHosts: abandoned.ObjectingHosts}
-		if slices.ContainsFunc(lostHosts, abandoned.isRefusedFor) {
-			previous.Replaced = abandoned.Replaced
-		} else if len(replaced) == 0 {
-			return false, nil
-		}
-	}
-	next := &storedRecovery{
-		LostHosts: catalogstate.SortHosts(slices.Concat(previous.LostHosts, lostHosts)), CatalogLineage: previous.CatalogLineage,
-		Survivors: catalogstate.SortHosts(slices.Concat(previous.Survivors, survivors)), Replaced: map[wire.GroupID]uint64{},
-	}
-	if len(replaced) > 0 { // the disk of a lost host has been found
-		next.LostHosts = slices.DeleteFunc(next.LostHosts, func(host wire.HostID) bool { return slices.Contains(survivors, host) })
-	}
-	heldFences := content.listHeldFences()
-	next.HostsWithoutHeldFence = slices.DeleteFunc(slices.Clone(next.LostHosts), func(host wire.HostID) bool {
-		return slices.Contains(heldFences, host) || len(replaced) > 0 && slices.Contains(lostHosts, host)
-	})
-	maps.Copy(next.Replaced, previous.Replaced)
-	for id, lineage := range replaced {
-		next.Replaced[id] = cmp.Or(lineage, next.Replaced[id])
-	}
-	content.Recovery = next
-	content.IsDeclaredLost, content.IsDecommissioned = false, false // the hosts that refused it may be the lost ones now
-	state.Registry = catalogstate.EncodeJSON(&content)
-	return len(replaced) > 0 || len(next.LostHosts) > len(previous.LostHosts) || len(next.Survivors) > len(previous.Survivors) ||
-		len(previous.ObjectingHosts) > 0, nil
-}
-
-// RecordSkippedHosts replaces the hosts for which the recovery in state, if any, does not wait. It follows RecordRecovery.
-func RecordSkippedHosts(state *wire.HostState, hosts []wire.HostID) (hasChanged bool, err error) {
-	content, err := decodeRegistry(state)
-	if err != nil || content.Recovery == nil || slices.Equal(content.Recovery.SkippedHosts, hosts) {
-		return false, err
-	}
-	content.Recovery.SkippedHosts = hosts
-	state.Registry = catalogstate.EncodeJSON(&content)
-	return true, nil
-}
-
-func (c *registryContent) isRecoveryUnchecked() bool {
-	return c.Recovery != nil && !c.Recovery.IsChecked
-}
-
-// isRefusedFor reports whether s, which may be nil, has named host as lost and has met an objection.
-func (s *storedRecovery) isRefusedFor(host wire.HostID) bool {
-	return s != nil && len(s.ObjectingHosts) > 0 && slices.Contains(s.LostHosts, host)
-}
-
-func (c *registryContent) listHeldFences() []wire.HostID {
-	if !c.isRecoveryUnchecked() {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(c.Recovery.LostHosts), func(host wire.HostID) bool {
-		return slices.Contains(c.Recovery.HostsWithoutHeldFence, host)
-	})
-}
-
-// ListHeldFences returns the hosts that must not see their fences yet, which would take their votes.
-func (r *Registry) ListHeldFences() []wire.HostID {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.content.listHeldFences()
-}
-
-// ReadHeldFences is Registry.ListHeldFences for the registry in state.
-func ReadHeldFences(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := decodeRegistry(state)
-	return content.listHeldFences(), err
-}
-
-// ListStoredHosts returns the hosts of which state records that they are part of the cluster.
-func ListStoredHosts(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := decodeRegistry(state)
-	return content.KnownHosts.ListHosts(), err
-}
-
-// ReadCatalogLineage returns that of the catalog to which the host of state is bound, or zero.
-func ReadCatalogLineage(state *wire.HostState) (uint64, error) {
-	content, err := decodeRegistry(state)
-	return content.Catalog.Lineage, err
-}
-
-// recovery is the agent's progress with a storedRecovery.
+// recovery is the agent's progress with a identity.Recovery.
 type recovery struct {
 	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
 	groups    map[wire.GroupID]wire.Position
@@ -144,7 +27,7 @@ type recovery struct {
 	// unaddressedHosts lists those that it cannot ask, and unaddressedAt is when there last were any.
 	unaddressedHosts []wire.HostID
 	unaddressedAt    time.Duration
-	// checkedAt is when this run has first found storedRecovery.IsChecked set.
+	// checkedAt is when this run has first found identity.Recovery.IsChecked set.
 	checkedAt time.Duration
 	// answeredHosts lists the hosts that have answered the inventory from their data.
 	answeredHosts []wire.HostID
@@ -178,7 +61,7 @@ func (a *Agent) advanceRecovery() {
 	}
 	hasPromotion := len(state.groups) > 0 || needsInventory
 	if len(stored.ObjectingHosts) > 0 && !hasPromotion && !stored.IsAbandoned {
-		a.registry.update(func(*registryContent) { stored.IsAbandoned = true })
+		a.registry.Update(func(*identity.Content) { stored.IsAbandoned = true })
 	}
 	if !stored.IsChecked {
 		return
@@ -191,7 +74,7 @@ func (a *Agent) advanceRecovery() {
 		}
 	}
 	if !hasPromotion {
-		a.registry.update(func(content *registryContent) { content.Recovery = nil })
+		a.registry.Update(func(content *identity.Content) { content.Recovery = nil })
 		return
 	}
 	if !needsInventory {
@@ -235,7 +118,7 @@ func (a *Agent) checkLostHosts() {
 	})
 	a.findUnaddressedHosts()
 	if len(objecting) > 0 || a.hasWaitedForContact() && a.hasWaitedSince(max(s.startedAt, a.recovery.unaddressedAt), 1) {
-		a.registry.update(func(*registryContent) {
+		a.registry.Update(func(*identity.Content) {
 			stored.ObjectingHosts = objecting
 			stored.IsChecked = len(objecting) == 0
 		})
@@ -286,7 +169,7 @@ func (a *Agent) evaluateRecoveredCatalog(answers map[wire.HostID]*inventoryAnswe
 // listRecoveryLostHosts returns the hosts that the operator has named as lost, in the recovery or to a catalog.
 func (a *Agent) listRecoveryLostHosts() []wire.HostID {
 	hosts := slices.Clone(a.stored.Recovery.LostHosts)
-	for host, peer := range a.registry.getPeers() {
+	for host, peer := range a.registry.GetPeers() {
 		if peer.State == catalogstate.HostLost || peer.LostAt.Lineage > a.stored.Recovery.CatalogLineage {
 			hosts = append(hosts, host)
 		}
@@ -312,7 +195,7 @@ func (a *Agent) listAdvancedGroups(recovered map[wire.GroupID]wire.Position) (id
 }
 
 // findRecovery returns the stored recovery if that has promoted r, and r has not led since.
-func (a *Agent) findRecovery(r *replica) *storedRecovery {
+func (a *Agent) findRecovery(r *replica) *identity.Recovery {
 	if stored := a.stored.Recovery; stored != nil && !stored.IsAbandoned && r.summary.RecoveredAfter.Index != 0 {
 		if _, isReplaced := stored.Replaced[r.id]; isReplaced {
 			return stored

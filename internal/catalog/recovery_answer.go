@@ -18,7 +18,7 @@ func (a *Agent) omitGivenUpGroups(recovered map[wire.GroupID]wire.Position) map[
 }
 
 // findExemptDirectory returns the id of this directory if the fence of asker would take only votes that its recovery does
-// not concern, and zero otherwise. replaced is storedRecovery.Replaced. A directory without votes takes the fence, which
+// not concern, and zero otherwise. replaced is identity.Recovery.Replaced. A directory without votes takes the fence, which
 // makes those of the other survivors void.
 func (a *Agent) findExemptDirectory(asker wire.HostID, replaced map[wire.GroupID]uint64) wire.DirectoryID {
 	isVoter := func(r *replica) bool { return r.summary.IsCommittedVoter }

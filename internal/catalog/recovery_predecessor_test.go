@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -14,7 +15,7 @@ func TestRecoveryOfADestroyedGroupDoesNotPassForOneOfARelatedLineage(t *testing.
 	first, second, current := wire.MakeLineage(10, 0), wire.MakeLineage(1000, 0), wire.MakeLineage(10, 1<<63)
 	for replaced, isDestroyed := range map[uint64]bool{first: true, current: false} {
 		agent := newFillFixture(t, 2).agents[1]
-		agent.stored.Recovery = &storedRecovery{
+		agent.stored.Recovery = &identity.Recovery{
 			LostHosts: []wire.HostID{2}, CatalogLineage: agent.stored.Catalog.Lineage, IsChecked: true,
 			Replaced: map[wire.GroupID]uint64{testGroupID: replaced},
 		}

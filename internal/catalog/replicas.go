@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
@@ -203,7 +204,7 @@ func (a *Agent) reviewReplicas() {
 	}
 	a.expireAcceptedLoss()
 	if a.stored.MayLackGroups && !lacksGroup {
-		a.registry.update(func(content *registryContent) { content.MayLackGroups = false })
+		a.registry.Update(func(content *identity.Content) { content.MayLackGroups = false })
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -14,11 +15,6 @@ import (
 // group may have moved between the backups, so those include hosts that are no voters, and voters that have no replica.
 // Silence is no evidence, so the comparison lasts until each host has answered once or is excluded.
 
-// storedRestoreComparison marks a restored directory, until a start finds that each of its groups has had a leader.
-type storedRestoreComparison struct {
-	AnsweredHosts catalogstate.HostSet `json:"answered,omitempty"`
-}
-
 // restoreComparison is the progress of this run.
 type restoreComparison struct {
 	survey     survey
@@ -26,7 +22,7 @@ type restoreComparison struct {
 	// lineages is the request, and awaitedHosts the hosts that have yet to answer it.
 	lineages     map[wire.GroupID]uint64
 	awaitedHosts []wire.HostID
-	// backupLineages holds those of registryContent.RestoredGroups, which the fill may drop during a comparison.
+	// backupLineages holds those of identity.Content.RestoredGroups, which the fill may drop during a comparison.
 	backupLineages map[wire.GroupID]uint64
 }
 
@@ -82,9 +78,9 @@ func (a *Agent) maintainStoredRestoreComparison() {
 			hosts = append(hosts, a.stored.RestoredGroups[i].ListHosts()...)
 		}
 		a.rememberHosts(catalogstate.SortHosts(hosts)) // so that the catalog records them, and they can be declared lost
-		a.registry.update(func(content *registryContent) { content.RestoreComparison = &storedRestoreComparison{} })
+		a.registry.Update(func(content *identity.Content) { content.RestoreComparison = &identity.RestoreComparison{} })
 	case !hasUncompared && isStored && a.host.IsVerified:
-		a.registry.update(func(content *registryContent) { content.RestoreComparison = nil })
+		a.registry.Update(func(content *identity.Content) { content.RestoreComparison = nil })
 	}
 }
 
@@ -94,7 +90,7 @@ func (a *Agent) listUncomparedHosts() []wire.HostID {
 	if stored == nil || len(a.restoreComparison.lineages) == 0 {
 		return nil
 	}
-	peers := a.registry.getPeers()
+	peers := a.registry.GetPeers()
 	return slices.DeleteFunc(catalogstate.SortHosts(append(a.listKnownHosts(), a.stored.KnownHosts.ListHosts()...)), func(host wire.HostID) bool {
 		return host == a.self || stored.AnsweredHosts.HasHost(host) || peers[host].Exclusion != catalogstate.Exclusion{} ||
 			slices.Contains(a.revokedHosts, host)
@@ -143,7 +139,7 @@ func (a *Agent) storeRestoreComparison(host wire.HostID, received *surveyAnswer)
 	if answer == nil || stored == nil || c.survey.firstID == 0 || received.ID > a.surveys.lastID || received.ID < c.survey.firstID {
 		return
 	}
-	a.registry.update(func(*registryContent) {
+	a.registry.Update(func(*identity.Content) {
 		stored.AnsweredHosts = catalogstate.MergeRanges(stored.AnsweredHosts, []catalogstate.HostRange{{host, host}})
 	})
 	for i, id := range slices.Concat(answer.ForeignGroups, answer.MovedGroups) {
@@ -165,7 +161,7 @@ func (a *Agent) storeRestoreConflict(r *replica) {
 	if !r.summary.IsRestoreUncompared || a.hasRestoreConflict(r) {
 		return
 	}
-	a.registry.update(func(content *registryContent) {
+	a.registry.Update(func(content *identity.Content) {
 		if content.ConflictingRestores == nil {
 			content.ConflictingRestores = map[wire.GroupID]uint64{}
 		}

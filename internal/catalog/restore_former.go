@@ -7,19 +7,13 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // A group that was destroyed by force may have changed its voters without the catalog. A majority of the recorded voters
 // has stored the first such change. So each host keeps the voters of the log that it deletes. That majority may be lost, so a
 // call that uses the id again asks every host.
-
-// formerVoters holds the voter sets of a deleted log that differ from GroupRestore.FormerVoters.
-type formerVoters struct {
-	// Generation is that of the record at the deletion.
-	Generation uint64          `json:"generation"`
-	Sets       [][]wire.HostID `json:"sets"`
-}
 
 // formerGroupRequest describes a destroyed group. A membership with a lower term than Term precedes the recorded one.
 type formerGroupRequest struct {
@@ -67,7 +61,7 @@ func (a *Agent) maintainFormerVoters(r *replica, action replicaAction) {
 	case record == nil:
 	case record.State == catalogstate.GroupCreated:
 		if isStored && record.Generation >= stored.Generation {
-			a.registry.update(func(content *registryContent) { delete(content.FormerVoters, r.id) })
+			a.registry.Update(func(content *identity.Content) { delete(content.FormerVoters, r.id) })
 		}
 	case action == replicaDeleteDestroyed && len(record.FormerVoters) > 0:
 		sets := a.describeFormerGroup(buildFormerGroupRequest(record)).VoterSets
@@ -78,11 +72,11 @@ func (a *Agent) maintainFormerVoters(r *replica, action replicaAction) {
 		if len(sets) == 0 {
 			return
 		}
-		a.registry.update(func(content *registryContent) {
+		a.registry.Update(func(content *identity.Content) {
 			if content.FormerVoters == nil {
-				content.FormerVoters = map[wire.GroupID]formerVoters{}
+				content.FormerVoters = map[wire.GroupID]identity.FormerVoters{}
 			}
-			content.FormerVoters[r.id] = formerVoters{Generation: record.Generation, Sets: sets}
+			content.FormerVoters[r.id] = identity.FormerVoters{Generation: record.Generation, Sets: sets}
 		})
 		a.postRegistry() // so that no write deletes the log without it
 	}

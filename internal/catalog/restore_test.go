@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -57,7 +58,7 @@ func TestEnrollmentCreatesNoMissingGroup(t *testing.T) {
 		"unused id":       {storage.Omissions{Groups: []wire.GroupID{testGroupID + 1}, MinTerm: 5}, catalogstate.GroupCreated},
 	} {
 		f := newFillFixture(t, 1)
-		f.startAgent(t, 1, &wire.HostState{Registry: EncodeRestoredRegistry(1, nil, test.omissions)})
+		f.startAgent(t, 1, &wire.HostState{Registry: identity.EncodeRestoredRegistry(1, nil, test.omissions)})
 		f.runExchanges(1, 1, 1, 1)
 		// The commands of the fixture have no rules.
 		f.applyCommand(&catalogstate.Command{HasUnlistedGroups: f.agents[1].stored.HasUnlistedGroups, Versioning: f.agents[1].getVersioning()})

@@ -161,7 +161,7 @@ func (a *Agent) HandleUnreachable(now time.Duration, host wire.HostID, refusal w
 	}
 	a.recordExclusion(refusal.Code)
 	if refusal.Code == wire.RefusalDuplicateID {
-		a.registry.markAsClone()
+		a.registry.MarkAsClone()
 	}
 	// The members of a group must find each other even while the catalog has no majority.
 	if !a.hasAddress(host) && now-c.addressRequestedAt >= addressRequestInterval.ToDuration(a.config.ElectionTimeout) {
@@ -188,7 +188,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 		m.SurveyAnswer.MaxProtocolVersion = version
 	}
 	if a.getContact(from).incarnation == 0 {
-		m.SurveyAnswer.LostHosts = a.registry.listLostHosts()
+		m.SurveyAnswer.LostHosts = a.registry.ListLostHosts()
 	}
 	if request.Probe != nil {
 		m.SurveyAnswer.RunningHost = a.answerProbe(request.Probe)
@@ -214,7 +214,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	// The asker keeps only the latest answer, which may belong to another of its surveys.
 	if a.server.group != nil && !a.isInitialized() && a.host.IsVerified {
-		m.SurveyAnswer.InitialVoters = a.registry.listInitialVoters()
+		m.SurveyAnswer.InitialVoters = a.registry.ListInitialVoters()
 		m.SurveyAnswer.EmptyID = a.server.summary.EmptyID
 		m.SurveyAnswer.FirstEntry = a.describeFirstEntry()
 		m.SurveyAnswer.CoordinatorID = a.getOfferedCoordinator()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -70,7 +71,7 @@ const stableTimeouts, maxOutdatedTimeouts = 4, 60
 func (a *Agent) getTree() *treeCache {
 	t, timeout := &a.tree, a.config.ElectionTimeout
 	if t.hosts == nil {
-		t.configuredHosts = catalogstate.NewHostSet(slices.AppendSeq([]wire.HostID{a.self}, maps.Keys(a.registry.config.Peers)))
+		t.configuredHosts = catalogstate.NewHostSet(slices.AppendSeq([]wire.HostID{a.self}, maps.Keys(a.registry.GetConfig().Peers)))
 	}
 	if t.hosts == nil || t.epoch != a.stored.Epoch || !slices.Equal(t.knownHosts, a.stored.KnownHosts) {
 		a.updateLatestHosts()
@@ -87,7 +88,7 @@ func (a *Agent) getTree() *treeCache {
 func (a *Agent) updateLatestHosts() {
 	t := &a.tree
 	var decommissioned []wire.HostID
-	for host, peer := range a.registry.getPeers() {
+	for host, peer := range a.registry.GetPeers() {
 		if peer.IsDecommissioned && host != a.self {
 			decommissioned = append(decommissioned, host)
 		}
@@ -173,14 +174,14 @@ func (a *Agent) findRegisteredAddress(host wire.HostID) string {
 			return address
 		}
 	}
-	return a.registry.getSharedAddress(host)
+	return a.registry.GetSharedAddress(host)
 }
 
 // ensureAddress takes the address of host from this host's replica of the catalog, unless the registry has one.
 func (a *Agent) ensureAddress(host wire.HostID) {
 	if host != a.self && !a.hasAddress(host) {
 		address := a.findRegisteredAddress(host)
-		a.registry.updatePeer(host, func(peer *peerRecord) { peer.Registered = address })
+		a.registry.UpdatePeer(host, func(peer *identity.PeerRecord) { peer.Registered = address })
 	}
 }
 

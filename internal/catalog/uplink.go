@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -143,7 +144,7 @@ func (a *Agent) handleServerFailure(host wire.HostID, failure serverFailure) {
 		return
 	}
 	if len(a.listOwnForwarders()) == 0 {
-		delay /= maxVoterCount // the next member may work, so all of them are tried within one backoff
+		delay /= identity.MaxVoterCount // the next member may work, so all of them are tried within one backoff
 	}
 	u.resendAt = min(u.resendAt, a.now+delay)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/placement"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -39,7 +40,7 @@ type planner struct {
 
 // silenceObservation excludes a host from the voters for silentVoterTimeouts, or until it has another process.
 type silenceObservation struct {
-	process    process
+	process    identity.Process
 	observedAt time.Duration
 }
 
@@ -137,13 +138,13 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []catalogstate.Voter
 		}
 		delete(p.silences, host)
 		if a.now >= silentAfter && host != a.self {
-			p.silences[host] = silenceObservation{process: a.registry.getAdmittedProcess(host), observedAt: a.now}
+			p.silences[host] = silenceObservation{process: a.registry.GetAdmittedProcess(host), observedAt: a.now}
 		}
 	}
 	for i := range candidates {
 		c := &candidates[i]
 		silence, wasSilent := p.silences[c.Host]
-		c.IsSilent = wasSilent && a.registry.hasAdmitted(c.Host, silence.process) && a.now-silence.observedAt < silentVoterTimeouts*timeout
+		c.IsSilent = wasSilent && a.registry.HasAdmitted(c.Host, silence.process) && a.now-silence.observedAt < silentVoterTimeouts*timeout
 	}
 }
 
@@ -151,7 +152,7 @@ func (a *Agent) markSilentHosts(view *task.View, candidates []catalogstate.Voter
 // for any managed group. Unlike those, the catalog shrinks if a voter that must go has no replacement.
 func planVoterChange(membership *wire.Membership, candidates []catalogstate.VoterCandidate) (wire.MembershipChange, bool) {
 	members := catalogstate.DescribeMembership(membership, false)
-	view := &placement.View{Groups: []placement.Group{{Voters: members.Voters, VoterCount: maxVoterCount}}}
+	view := &placement.View{Groups: []placement.Group{{Voters: members.Voters, VoterCount: identity.MaxVoterCount}}}
 	var uselessVoter wire.HostID
 	for _, c := range candidates {
 		if members.HasLearner(c.Host) && (c.IsSilent || c.MustLeave) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/task"
@@ -18,8 +19,8 @@ import (
 
 // loadRegistry reads what the host has stored about its cluster.
 func (h *Host) loadRegistry(state *wire.HostState) (err error) {
-	catalog.RecordMigration(h.recovered)
-	h.Registry, err = catalog.NewRegistry(catalog.RegistryConfig{
+	identity.RecordMigration(h.recovered)
+	h.Registry, err = identity.NewRegistry(identity.RegistryConfig{
 		Host: h.config.HostID, Address: h.config.getAdvertisedAddress(), Peers: h.config.Peers,
 		ListenAddress: h.config.getUnresolvedAddress(), RejoinsAtNewAddress: h.config.RejoinAtNewAddress,
 		OnChange: h.Agent.Wake, Process: newRandom().Uint64() | 1, FetchHandshakeInfos: h.fetchHandshakeInfos,

@@ -15,7 +15,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/apply"
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/job"
@@ -35,7 +35,7 @@ import (
 // Host connects the storage, engine, apply pool and catalog agent of one host. Its exported fields are set by Open.
 type Host struct {
 	Engine        *engine.Engine
-	Registry      *catalog.Registry
+	Registry      *identity.Registry
 	Agent         *engine.AgentRunner
 	Quota         admission.HostQuota
 	JobCounters   job.Counters

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
@@ -14,7 +14,7 @@ import (
 // listenForPeers prefers the announced port of the last run to a new ephemeral one, which would need an adoption.
 func listenForPeers(config *Config, storedRegistry []byte) (listener net.Listener, err error) {
 	address := cmp.Or(config.ListenAddr, config.Peers[config.HostID])
-	announcedPort := catalog.FindAnnouncedPort(storedRegistry, address)
+	announcedPort := identity.FindAnnouncedPort(storedRegistry, address)
 	if !config.IsLoopbackOnly {
 		if address, err = listen.ResolveAddress(address); err != nil {
 			return nil, fmt.Errorf("resolve the listen address: %w", err)

@@ -29,7 +29,7 @@ var catalogDefects = []defect{
 	{"incarnation binds from a candidate", "peer/incarnation.go", "envelope.Kind == wire.KindHeartbeat", "true"},
 	{"incarnation binds from any agent", "loop/observation.go", "if m.IsConfirmed {", "if true {"},
 	{"incarnation binds despite a dissenting peer", "peer/incarnation.go", "return t.isRunning(p) &&", "return false &&"},
-	{"handshake ignores the incarnation", "catalog/registry_handshake.go", "g.Incarnation != r.incarnation", "false"},
+	{"handshake ignores the incarnation", "catalog/identity/handshake.go", "g.Incarnation != r.incarnation", "false"},
 	{
 		"uninitialized host keeps its ids", "loop/identity.go",
 		"stored.State.Incarnation == 0 && r.id != wire.CatalogGroup", "false",
@@ -85,7 +85,7 @@ var catalogDefects = []defect{
 		"s.putHost(id, record)\n\ts.beginRound()", "s.putHost(id, record)",
 	},
 	{"declaration covers a later directory", "catalog/catalogstate/state.go", "s.Hosts[a.Host].Version == a.Generation", "true"},
-	{"lost host is accepted", "catalog/registry_handshake.go", "!g.IsNew &&", "false &&"},
+	{"lost host is accepted", "catalog/identity/handshake.go", "!g.IsNew &&", "false &&"},
 	{"report precedes the durable binding", "catalog/uplink.go", " && a.host.DurableRevision >= c.requiredRevision", ""},
 	{
 		"host returns to a lesser catalog", "catalog/agent.go",
@@ -102,8 +102,8 @@ var catalogDefects = []defect{
 	{"founded catalog binds before its commit", "catalog/catalog_replica.go", " && isEstablished", " && (isEstablished || true)"},
 
 	// The catalog's members.
-	{"catalog does not grow", "catalog/voters.go", "VoterCount: maxVoterCount", "VoterCount: len(members.Voters)"},
-	{"catalog grows without limit", "catalog/voters.go", "VoterCount: maxVoterCount", "VoterCount: len(candidates)"},
+	{"catalog does not grow", "catalog/voters.go", "VoterCount: identity.MaxVoterCount", "VoterCount: len(members.Voters)"},
+	{"catalog grows without limit", "catalog/voters.go", "VoterCount: identity.MaxVoterCount", "VoterCount: len(candidates)"},
 	{"new leader's agent is not woken", "loop/observation.go", "p.IsServingLeader()", "false"},
 	{"removed catalog replica never asks", "catalog/catalog_replica.go", "a.isDue(s.lookupAt)", "false"},
 }

@@ -1,7 +1,7 @@
 package main
 
 var controlDefects = []defect{
-	{"earlier history has no last index", "catalog/registry_history.go", " && appliedIndex <= own.LastIndexes[group]", ""},
+	{"earlier history has no last index", "catalog/identity/history.go", " && appliedIndex <= own.LastIndexes[group]", ""},
 	{"destroyed record is never refreshed", "catalog/replicas.go", " && a.now >= r.lookupAt", " && false"},
 	{"lost host founds the rebuilt catalog", "catalog/rebuild.go", "answers[bootstrapHost] == nil || ", ""},
 	{"forwarder accepts any caller", "catalog/callers.go", " && m.Depth > len(a.listOwnForwarders())", ""},

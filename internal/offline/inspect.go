@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -77,16 +78,16 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 			report.Replicas[i].SnapshotError = err.Error()
 		}
 	}
-	if report.CatalogLineage, err = catalog.ReadCatalogLineage(&stored.State); err != nil {
+	if report.CatalogLineage, err = identity.ReadCatalogLineage(&stored.State); err != nil {
 		return nil, err
 	}
-	if report.ExcludingVoters, err = catalog.ReadExcludingVoters(&stored.State); err != nil {
+	if report.ExcludingVoters, err = identity.ReadExcludingVoters(&stored.State); err != nil {
 		return nil, err
 	}
 	if report.Admission, err = catalog.ReadAdmission(&stored.State); err != nil {
 		return nil, err
 	}
-	knownHosts, err := catalog.ListStoredHosts(&stored.State)
+	knownHosts, err := identity.ListStoredHosts(&stored.State)
 	return &Inspection{Report: report, Log: description, KnownHosts: knownHosts}, err
 }
 

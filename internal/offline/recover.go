@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -100,11 +100,11 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 	} else { // a fence would cost the lost hosts their votes in groups that the recovery has kept
 		planner.recovery.LostGenerations = nil
 	}
-	hasChanged, err := catalog.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
+	hasChanged, err := identity.RecordRecovery(&state, options.LostHosts, planner.otherSurvivors, replaced)
 	if err != nil {
 		return nil, err
 	}
-	hasOtherSkippedHosts, err := catalog.RecordSkippedHosts(&state, options.SkippedHosts)
+	hasOtherSkippedHosts, err := identity.RecordSkippedHosts(&state, options.SkippedHosts)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +115,8 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 
 // withdrawFences selects the fences that previous holds back, and that the plan replaces or next no longer covers.
 func (p *Plan) withdrawFences(previous, next *wire.HostState) error {
-	previousHosts, previousErr := catalog.ReadHeldFences(previous)
-	nextHosts, nextErr := catalog.ReadHeldFences(next)
+	previousHosts, previousErr := identity.ReadHeldFences(previous)
+	nextHosts, nextErr := identity.ReadHeldFences(next)
 	p.recovery.WithdrawnFences = slices.DeleteFunc(previousHosts, func(host wire.HostID) bool {
 		_, isReplaced := p.recovery.LostGenerations[host]
 		return !isReplaced && slices.Contains(nextHosts, host)

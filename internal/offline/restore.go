@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -29,6 +29,6 @@ func RestoreBackups(
 		}
 	}
 	return storage.Restore(log, storage.RestoreSettings{
-		Voters: voters, UsedTerm: usedTerm, EncodeRegistry: catalog.EncodeRestoredRegistry,
+		Voters: voters, UsedTerm: usedTerm, EncodeRegistry: identity.EncodeRestoredRegistry,
 	}, backups)
 }

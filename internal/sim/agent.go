@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -20,7 +21,7 @@ const startUnixMicroseconds = 1_800_000_000_000_000
 type agentRunner struct {
 	process  *process
 	agent    *catalog.Agent
-	registry *catalog.Registry
+	registry *identity.Registry
 
 	observations    loop.Observations
 	isStepScheduled bool
@@ -49,9 +50,9 @@ func (h *host) getZone() string {
 func newAgentRunner(p *process, stored *wire.StoredHost) *agentRunner {
 	h, w := p.host, p.host.world
 	a := &agentRunner{process: p}
-	catalog.RecordMigration(stored)
+	identity.RecordMigration(stored)
 	var err error
-	a.registry, err = catalog.NewRegistry(catalog.RegistryConfig{
+	a.registry, err = identity.NewRegistry(identity.RegistryConfig{
 		Host: h.id, Address: formatAddress(h.id), Peers: h.peers, OnChange: a.Wake,
 		Process: w.countProcess(), FetchHandshakeInfos: h.fetchHandshakeInfos,
 	}, &stored.State)

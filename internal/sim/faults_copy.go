@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -48,26 +48,26 @@ func (h *host) readImageState() *wire.HostState {
 func (h *host) needsAdoption() bool {
 	state := h.readImageState()
 	registry := state.Registry
-	return catalog.AdoptDirectory(state) && !slices.Equal(state.Registry, registry)
+	return identity.AdoptDirectory(state) && !slices.Equal(state.Registry, registry)
 }
 
 // openImage returns the registry of a process that starts on an image of the volume of h, or nil.
 // isAdopted says that the operator has declared the image to be the host's only directory.
-func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted bool) *catalog.Registry {
+func (h *host) openImage(address string, peers map[wire.HostID]string, isAdopted bool) *identity.Registry {
 	state := h.readImageState()
 	if state == nil {
 		return nil
 	}
 	if isAdopted {
-		catalog.AdoptDirectory(state)
+		identity.AdoptDirectory(state)
 	}
 	return h.world.newRegistry(h.id, address, peers, state)
 }
 
 func (w *world) newRegistry(
 	id wire.HostID, address string, peers map[wire.HostID]string, state *wire.HostState,
-) *catalog.Registry {
-	registry, err := catalog.NewRegistry(catalog.RegistryConfig{
+) *identity.Registry {
+	registry, err := identity.NewRegistry(identity.RegistryConfig{
 		Host: id, Address: address, Peers: peers, OnChange: func() {}, Process: w.countProcess(),
 	}, state)
 	if err != nil {

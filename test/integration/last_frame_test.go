@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -84,7 +84,7 @@ func (c *fixture) damageFrameHeader(host hostID, content []byte) {
 }
 
 func adoptMemoryDirectory(t *testing.T, disk *vfs.Memory, directory string) {
-	requireNoError(t, storage.Adopt(wal.Options{FS: disk, Directory: directory, Random: rand.New(rand.NewPCG(1, 1))}, catalog.AdoptDirectory))
+	requireNoError(t, storage.Adopt(wal.Options{FS: disk, Directory: directory, Random: rand.New(rand.NewPCG(1, 1))}, identity.AdoptDirectory))
 }
 
 func TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote(t *testing.T) {

@@ -27,9 +27,9 @@ func (v Versioning) hasProtocol5Rules() bool { return v.Rules >= Protocol5Rules 
 // hasProtocol6Rules reports whether the rules that protocol version 6 has added or changed apply to the command.
 func (v Versioning) hasProtocol6Rules() bool { return v.Rules >= Protocol6Rules }
 
-// DecodeCommand decodes an entry of the catalog. From protocol version 6 on, every field of a command is required: a
+// decodeCommand decodes an entry of the catalog. From protocol version 6 on, every field of a command is required: a
 // replica that skipped one would diverge.
-func DecodeCommand(data []byte) (c Command, err error) {
+func decodeCommand(data []byte) (c Command, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(&c); err != nil && !c.hasProtocol6Rules() {

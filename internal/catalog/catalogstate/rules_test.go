@@ -1,6 +1,7 @@
 package catalogstate
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -31,5 +32,14 @@ func TestSelectRules(t *testing.T) {
 		if c.hasProtocol6Rules() != test.expectsCurrentRules {
 			t.Errorf("%s: rules version %d, expected current rules: %t", test.name, c.Rules, test.expectsCurrentRules)
 		}
+	}
+}
+
+func TestUnknownFieldOfACommandIsRefusedFromProtocolVersion6(t *testing.T) {
+	if c, err := decodeCommand([]byte(`{"later":1,"rules":5}`)); err != nil || c.Rules != 5 {
+		t.Errorf("decoded %+v with error %v, expected a command of version 5", c, err)
+	}
+	if _, err := decodeCommand([]byte(`{"later":1,"rules":6}`)); err == nil || !strings.Contains(err.Error(), "later") {
+		t.Errorf("the error is %v, expected one that names the field", err)
 	}
 }

@@ -78,7 +78,7 @@ func NewState(onChange func()) *State {
 
 // Apply implements apply.StateMachine.
 func (s *State) Apply(_ wire.Position, data []byte) any {
-	c, err := DecodeCommand(data)
+	c, err := decodeCommand(data)
 	if err != nil {
 		panic(fmt.Errorf("decode catalog command: %w", err)) // halts this replica; skipping the entry would diverge
 	}

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"cmp"
@@ -40,8 +40,8 @@ func (r *Registry) listAddresses(host wire.HostID) (addresses []string) {
 	return addresses
 }
 
-// getSharedAddress returns the address of host that is most likely to work on another host.
-func (r *Registry) getSharedAddress(host wire.HostID) string {
+// GetSharedAddress returns the address of host that is most likely to work on another host.
+func (r *Registry) GetSharedAddress(host wire.HostID) string {
 	if host == r.config.Host {
 		return r.config.Address
 	}
@@ -96,7 +96,7 @@ func (r *Registry) listHosts() []wire.HostID {
 // SetAddress sets the local address of host, or removes host from the address book if address is empty. It returns the
 // revision that covers the change.
 func (r *Registry) SetAddress(host wire.HostID, address string) uint64 {
-	revision, _ := r.updatePeer(host, func(peer *peerRecord) {
+	revision, _ := r.UpdatePeer(host, func(peer *PeerRecord) {
 		peer.Override = address
 		peer.OverriddenAddress = r.config.Peers[host]
 		peer.IsOverrideCopied = false
@@ -106,16 +106,16 @@ func (r *Registry) SetAddress(host wire.HostID, address string) uint64 {
 	return revision
 }
 
-// maxVoterCount is the number of voters that the catalog keeps, if the cluster has that many hosts.
-const maxVoterCount = 5
+// MaxVoterCount is the number of voters that the catalog keeps, if the cluster has that many hosts.
+const MaxVoterCount = 5
 
-// listInitialVoters returns the lowest hosts among this one and those for which it was given an address.
-func (r *Registry) listInitialVoters() []wire.HostID {
+// ListInitialVoters returns the lowest hosts among this one and those for which it was given an address.
+func (r *Registry) ListInitialVoters() []wire.HostID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hosts := slices.DeleteFunc(r.listHosts(), func(host wire.HostID) bool { return r.getLocalAddress(host) == "" })
 	hosts = catalogstate.SortHosts(append(hosts, r.config.Host))
-	return hosts[:min(len(hosts), maxVoterCount)]
+	return hosts[:min(len(hosts), MaxVoterCount)]
 }
 
 // ListContacts returns the other hosts of the address book. From a larger book than maxContactCount it takes those at
@@ -129,4 +129,21 @@ func (r *Registry) ListContacts() []wire.HostID {
 		r.contacts = catalogstate.SelectContacts(catalogstate.SortHosts(hosts), r.config.Host)
 	}
 	return slices.Clone(r.contacts)
+}
+
+// ListConfiguredContacts is ListContacts for RegistryConfig.Peers alone, to which no other host can add.
+func (r *Registry) ListConfiguredContacts() []wire.HostID {
+	return catalogstate.SelectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
+}
+
+// ListLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned.
+func (r *Registry) ListLostHosts() (hosts []wire.HostID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for host, peer := range r.content.Peers {
+		if peer.State == catalogstate.HostLost && !peer.IsDecommissioned {
+			hosts = append(hosts, host)
+		}
+	}
+	return catalogstate.SortHosts(hosts)
 }

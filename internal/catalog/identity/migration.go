@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
@@ -9,6 +9,6 @@ import (
 // so that the batch which replaces that format also stores that the directory is no empty one.
 func RecordMigration(stored *wire.StoredHost) {
 	if stored.WasIntactFormat1 && stored.State.Incarnation == 0 {
-		stored.State.Registry = catalogstate.EncodeJSON(&registryContent{IsFromFormat1: true})
+		stored.State.Registry = catalogstate.EncodeJSON(&Content{IsFromFormat1: true})
 	}
 }

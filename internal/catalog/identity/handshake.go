@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"encoding/json"
@@ -8,45 +8,45 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// handshakeInfo is what each side of a connection says about itself in the handshake.
-type handshakeInfo struct {
+// HandshakeInfo is what each side of a connection says about itself in the handshake.
+type HandshakeInfo struct {
 	Incarnation uint64            `json:"incarnation,omitempty"`
 	Address     string            `json:"address,omitempty"`
 	IsNew       bool              `json:"new,omitempty"`
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
 	// Process is random for each run of the host.
 	Process uint64 `json:"process,omitempty"`
-	// DirectoryToken, IsCopy, IsClone and Branch are those of registryContent.
+	// DirectoryToken, IsCopy, IsClone and Branch are those of Content.
 	DirectoryToken uint64 `json:"token,omitempty"`
 	IsCopy         bool   `json:"copy,omitempty"`
 	IsClone        bool   `json:"clone,omitempty"`
 	Branch         branch `json:"branch,omitzero"`
 	// Rules is the sender's currentRules. A release with protocol version 5 sends none.
 	Rules uint64 `json:"rules,omitempty"`
-	// HistoryID is the ID of registryContent.History.
+	// HistoryID is the ID of Content.History.
 	HistoryID uint64 `json:"history,omitempty"`
 	// ConflictingProcess marks a handshake that only asks which process runs at an address, because this one has the same id.
-	ConflictingProcess *process `json:"newcomer,omitempty"`
+	ConflictingProcess *Process `json:"newcomer,omitempty"`
 	// ProbedAddress, beside ConflictingProcess, is the previous address of that process, which the sender has dialed. Beside an
 	// empty ConflictingProcess it is the address that the sender has stored for the receiver.
 	ProbedAddress string `json:"probed,omitempty"`
 	// IsAddressUnconfirmed is Registry.IsAddressUnconfirmed.
 	IsAddressUnconfirmed bool `json:"unconfirmed,omitempty"`
-	// FormerName and Moves are those of registryContent.
+	// FormerName and Moves are those of Content.
 	FormerName formerName            `json:"former_name,omitzero"`
 	Moves      map[int]directoryMove `json:"moves,omitempty"`
 }
 
 // isOriginal reports whether the sender is neither empty nor a copy.
-func (g *handshakeInfo) isOriginal() bool { return !g.IsCopy && !g.IsNew }
+func (g *HandshakeInfo) isOriginal() bool { return !g.IsCopy && !g.IsNew }
 
 // GetHandshakeInfo returns this host's part of a handshake.
 func (r *Registry) GetHandshakeInfo() []byte { return catalogstate.EncodeJSON(r.buildHandshakeInfo()) }
 
-func (r *Registry) buildHandshakeInfo() *handshakeInfo {
+func (r *Registry) buildHandshakeInfo() *HandshakeInfo {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &handshakeInfo{
+	return &HandshakeInfo{
 		Incarnation: r.incarnation, Address: r.config.Address, IsNew: r.content.IsNew, JoinedAt: r.content.JoinedAt,
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: catalogstate.CurrentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
@@ -60,7 +60,7 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if r.adoptionErr != nil {
 		return r.adoptionErr
 	}
-	var g handshakeInfo
+	var g HandshakeInfo
 	if err := json.Unmarshal(data, &g); err != nil {
 		return fmt.Errorf("decode the handshake info of host %d: %w", host, err)
 	}
@@ -75,7 +75,7 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 		}
 		return nil
 	}
-	if err := r.checkAdmission(host, &g); err != nil {
+	if err := r.CheckAdmission(host, &g); err != nil {
 		return err
 	}
 	if err := r.probePreviousAddress(host, &g); err != nil {
@@ -88,7 +88,7 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	if err := r.checkMove(host, &g); err != nil {
 		return err
 	}
-	isNewProcess := !r.hasAdmitted(host, g.getProcess())
+	isNewProcess := !r.HasAdmitted(host, g.getProcess())
 	if err := r.admitProcess(host, &g); err != nil {
 		return err
 	}
@@ -102,7 +102,8 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 	return nil
 }
 
-func (r *Registry) checkAdmission(host wire.HostID, g *handshakeInfo) error {
+// CheckAdmission fails if host, which has sent g, belongs to another cluster or is excluded from this one.
+func (r *Registry) CheckAdmission(host wire.HostID, g *HandshakeInfo) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch peer := r.content.Peers[host]; {
@@ -113,23 +114,26 @@ func (r *Registry) checkAdmission(host wire.HostID, g *handshakeInfo) error {
 			"it may have the only copy of its data, which backup --allow-stale (BackupOptions.AllowStale) saves",
 			host, r.config.Host, g.Incarnation, r.incarnation)
 	case peer.IsDecommissioned:
-		return wire.RefusalError{Code: wire.RefusalDecommissioned, Text: describeDecommission(host).Error()}
+		return wire.RefusalError{Code: wire.RefusalDecommissioned, Text: DescribeDecommission(host).Error()}
 	case !g.IsNew && peer.LostAt.IsNewerThan(g.JoinedAt):
-		return wire.RefusalError{Code: wire.RefusalDeclaredLost, Text: describeDeclaredLoss(host).Error()}
+		return wire.RefusalError{Code: wire.RefusalDeclaredLost, Text: DescribeDeclaredLoss(host).Error()}
 	}
 	return nil
 }
 
-func describeDecommission(host wire.HostID) error {
+// DescribeDecommission returns the error of a decommissioned host.
+func DescribeDecommission(host wire.HostID) error {
 	return fmt.Errorf("host %d is decommissioned; its id cannot be used again", host)
 }
 
-func describeDeclaredLoss(host wire.HostID) error {
+// DescribeDeclaredLoss returns the error of a host whose directory was declared lost.
+func DescribeDeclaredLoss(host wire.HostID) error {
 	return fmt.Errorf("host %d was %w; it may have the only copy of its entries, so save them with backup --allow-stale "+
 		"(BackupOptions.AllowStale) before you empty its data directory to let it rejoin", host, wire.ErrHostLost)
 }
 
-func (r *Registry) setIncarnation(incarnation uint64) {
+// SetIncarnation sets the incarnation that this host announces in its handshakes.
+func (r *Registry) SetIncarnation(incarnation uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.incarnation = incarnation

@@ -1,4 +1,7 @@
-package catalog
+// Package identity holds what a host stores about its cluster, and decides from that which peers it admits: it tells a data
+// directory from its copies, and a cluster from another with the same id. It also edits that record for the offline commands.
+// It needs neither the catalog nor its agent. See journal/clones-and-copies.md.
+package identity
 
 import (
 	"cmp"
@@ -19,21 +22,21 @@ type Registry struct {
 	config RegistryConfig
 
 	mutex       sync.Mutex
-	content     registryContent
+	content     Content
 	incarnation uint64
 	// revision counts the changes of content.
 	revision uint64
 	// contacts caches ListContacts, and is nil if the address book has gained or lost a host since.
 	contacts []wire.HostID
 	// processes holds the one of each peer that was last admitted.
-	processes map[wire.HostID]process
+	processes map[wire.HostID]Process
 	// foreignHosts holds the incarnation of each host that was refused for it. It is nil unless the run began uninitialized.
 	foreignHosts map[wire.HostID]uint64
 	// hasNewForeignHost says that foreignHosts has yet to be compared with the known hosts.
 	hasNewForeignHost bool
 	// hasMetOriginal says that this run has admitted a host that is neither empty nor a copy.
 	hasMetOriginal bool
-	// uncheckedHosts lists the peers with peerRecord.IsUnchecked that have had a handshake since the agent's last step.
+	// uncheckedHosts lists the peers with PeerRecord.IsUnchecked that have had a handshake since the agent's last step.
 	uncheckedHosts       []wire.HostID
 	isAddressUnconfirmed bool
 
@@ -43,7 +46,7 @@ type Registry struct {
 	isRejoining bool
 	// reportedDuplicate is the last other process with this host's id that was passed to OnDuplicateID.
 	reportedDuplicate atomic.Uint64
-	// previousProcess is registryContent.Process as it was stored.
+	// previousProcess is Content.Process as it was stored.
 	previousProcess uint64
 	// catalogState is that of this host's replica of the catalog, or nil.
 	catalogState atomic.Pointer[catalogstate.State]
@@ -73,7 +76,8 @@ type RegistryConfig struct {
 	OnDuplicateID func(error)
 }
 
-type registryContent struct {
+// Content is the stored part of a Registry. It is encoded as JSON in wire.HostState.Registry.
+type Content struct {
 	// Catalog is the latest known membership of the catalog to which the host is bound. The host takes nothing from a
 	// catalog with a lower lineage.
 	Catalog catalogstate.Members `json:"catalog,omitzero"`
@@ -93,8 +97,8 @@ type registryContent struct {
 	// RestoredGroups describes every group of the backups from which the directory was restored, until a fill has ended.
 	RestoredGroups []catalogstate.Report `json:"restored_groups,omitempty"`
 	// HasUnlistedGroups says that those backups do not list every used group id.
-	HasUnlistedGroups bool                     `json:"unlisted_groups,omitempty"`
-	RestoreComparison *storedRestoreComparison `json:"restore_comparison,omitempty"`
+	HasUnlistedGroups bool               `json:"unlisted_groups,omitempty"`
+	RestoreComparison *RestoreComparison `json:"restore_comparison,omitempty"`
 	// Address is the one that the last run announced, and ListenAddress is its RegistryConfig.ListenAddress.
 	Address       string `json:"address,omitempty"`
 	ListenAddress string `json:"listen_address,omitempty"`
@@ -131,23 +135,24 @@ type registryContent struct {
 	AcceptedLoss  *acceptedLoss `json:"accepted_loss,omitempty"`
 	// RestoredVoterCounts holds the placement of the managed groups of a restore, until the catalog has recorded it.
 	RestoredVoterCounts map[wire.GroupID]int `json:"restored_voter_counts,omitempty"`
-	UnstableRuns        unstableRuns         `json:"unstable_runs,omitzero"`
-	Recovery            *storedRecovery      `json:"recovery,omitempty"`
-	SavedCatalog        *savedCatalog        `json:"saved_catalog,omitempty"`
+	UnstableRuns        UnstableRuns         `json:"unstable_runs,omitzero"`
+	Recovery            *Recovery            `json:"recovery,omitempty"`
+	SavedCatalog        *SavedCatalog        `json:"saved_catalog,omitempty"`
 	// FormerVoters holds those of the deleted logs of groups that were destroyed by force.
-	FormerVoters map[wire.GroupID]formerVoters `json:"former_voters,omitempty"`
+	FormerVoters map[wire.GroupID]FormerVoters `json:"former_voters,omitempty"`
 	// ConflictingRestores holds the lineages of the replicas of which another voter was restored from a different backup.
 	ConflictingRestores map[wire.GroupID]uint64 `json:"conflicting_restores,omitempty"`
 	// OutdatedLineages holds the lineages of the kept logs that are older than a destroyed group with their id.
 	OutdatedLineages map[wire.GroupID]uint64 `json:"outdated_lineages,omitempty"`
 	// DeferredPins holds the pins of protocol version 5 that the catalog has yet to record.
-	DeferredPins map[wire.GroupID]deferredPin `json:"deferred_pins,omitempty"`
+	DeferredPins map[wire.GroupID]DeferredPin `json:"deferred_pins,omitempty"`
 	// KnownHosts holds every host that any catalog has listed or has had as a member.
 	KnownHosts catalogstate.HostSet       `json:"known_hosts,omitempty"`
-	Peers      map[wire.HostID]peerRecord `json:"peers,omitempty"`
+	Peers      map[wire.HostID]PeerRecord `json:"peers,omitempty"`
 }
 
-type peerRecord struct {
+// PeerRecord is what a host stores about another one.
+type PeerRecord struct {
 	// Override replaces the configured address for as long as that is OverriddenAddress. IsRemoved drops it instead.
 	Override          string `json:"override,omitempty"`
 	OverriddenAddress string `json:"overridden,omitempty"`
@@ -173,8 +178,9 @@ type peerRecord struct {
 	catalogstate.Exclusion
 }
 
-func decodeRegistry(state *wire.HostState) (registryContent, error) {
-	content := registryContent{Peers: map[wire.HostID]peerRecord{}}
+// DecodeRegistry returns the Content that state holds.
+func DecodeRegistry(state *wire.HostState) (Content, error) {
+	content := Content{Peers: map[wire.HostID]PeerRecord{}}
 	if len(state.Registry) > 0 {
 		if err := json.Unmarshal(state.Registry, &content); err != nil {
 			return content, fmt.Errorf("decode the stored cluster state: %w", err)
@@ -189,7 +195,7 @@ func decodeRegistry(state *wire.HostState) (registryContent, error) {
 // NewRegistry returns the registry that state holds. It marks an empty directory as new in state too, because the
 // loop may store an incarnation before the first step of the agent.
 func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error) {
-	content, err := decodeRegistry(state)
+	content, err := DecodeRegistry(state)
 	if state.Incarnation == 0 {
 		content.IsNew = true
 		content.MayLackGroups = true
@@ -204,7 +210,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 		}
 	}
 	r := &Registry{
-		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]process{},
+		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]Process{},
 	}
 	r.isProtocol6Finalized.Store(state.IsProtocol6Finalized)
 	r.previousProcess, r.content.Process = content.Process, config.Process
@@ -218,8 +224,17 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 	return r, err
 }
 
-// update calls change, and returns the revision that covers it.
-func (r *Registry) update(change func(*registryContent)) uint64 {
+// GetConfig returns the settings, which the caller must not modify.
+func (r *Registry) GetConfig() *RegistryConfig { return &r.config }
+
+// GetContent returns the content itself. Only the agent calls it, and reads only the fields that no handshake changes.
+func (r *Registry) GetContent() *Content { return &r.content }
+
+// SetCatalogState sets the state of this host's replica of the catalog, which may be nil.
+func (r *Registry) SetCatalogState(state *catalogstate.State) { r.catalogState.Store(state) }
+
+// Update calls change, and returns the revision that covers it.
+func (r *Registry) Update(change func(*Content)) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change(&r.content)
@@ -227,8 +242,8 @@ func (r *Registry) update(change func(*registryContent)) uint64 {
 	return r.revision
 }
 
-// updatePeer calls change, and returns the revision that covers it and whether it had any effect.
-func (r *Registry) updatePeer(host wire.HostID, change func(*peerRecord)) (revision uint64, hasChanged bool) {
+// UpdatePeer calls change, and returns the revision that covers it and whether it had any effect.
+func (r *Registry) UpdatePeer(host wire.HostID, change func(*PeerRecord)) (revision uint64, hasChanged bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	peer := r.content.Peers[host]
@@ -245,14 +260,15 @@ func (r *Registry) updatePeer(host wire.HostID, change func(*peerRecord)) (revis
 	return r.revision, hasChanged
 }
 
-func (r *Registry) getPeers() map[wire.HostID]peerRecord {
+// GetPeers returns a copy of Content.Peers.
+func (r *Registry) GetPeers() map[wire.HostID]PeerRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.content.Peers)
 }
 
-// encodeIfChanged returns the event that stores the registry, unless storedRevision is the current one.
-func (r *Registry) encodeIfChanged(storedRevision uint64) (event loop.StoreRegistry, hasChanged bool) {
+// EncodeIfChanged returns the event that stores the registry, unless storedRevision is the current one.
+func (r *Registry) EncodeIfChanged(storedRevision uint64) (event loop.StoreRegistry, hasChanged bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.revision == storedRevision {
@@ -271,4 +287,11 @@ func (r *Registry) GetMinProtocolVersion() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.content.MinProtocolVersion
+}
+
+// UnstableRuns counts a host's runs since the last one that was found stable, including the present one.
+type UnstableRuns struct {
+	Count int `json:"count"`
+	// FirstStart is the wall-clock time, in microseconds, at which the first watched one began.
+	FirstStart uint64 `json:"first_start,omitempty"`
 }

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"fmt"
@@ -47,8 +47,8 @@ func (r *Registry) findExpectingHosts() []wire.HostID {
 	return nil
 }
 
-// checkForeignHosts fails once findExpectingHosts has returned any, in this run or in an earlier one.
-func (r *Registry) checkForeignHosts() error {
+// CheckForeignHosts fails once findExpectingHosts has returned any, in this run or in an earlier one.
+func (r *Registry) CheckForeignHosts() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c := &r.content
@@ -65,13 +65,4 @@ func (r *Registry) checkForeignHosts() error {
 		"if that is the current one, save this host's data with backup --allow-stale (BackupOptions.AllowStale), stop the retired "+
 		"hosts and empty its data directory; otherwise stop those hosts and this one, and run `termraft adopt --confirm` "+
 		"(AdoptDataDir) on its directory", c.ExpectingHosts, loop.ErrSecondCluster)
-}
-
-// haltBesideSecondCluster halts the replicas once checkForeignHosts fails.
-func (a *Agent) haltBesideSecondCluster() {
-	if a.secondClusterErr == nil {
-		if a.secondClusterErr = a.registry.checkForeignHosts(); a.secondClusterErr != nil {
-			a.environment.PostEvent(loop.ExcludeHost{Err: a.secondClusterErr})
-		}
-	}
 }

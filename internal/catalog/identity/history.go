@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"slices"
@@ -23,7 +23,7 @@ type history struct {
 // BeginHistory draws a history id if another directory may continue the logs of stored, and reports whether it has. It
 // puts the id into stored, so that the loop's first batch has it. Call it once, directly after PrepareMove.
 func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
-	previous, err := decodeRegistry(&stored.State)
+	previous, err := DecodeRegistry(&stored.State)
 	mayBeCopy := r.hasNewAddress || previous.IsAdopted || r.isRejoining || r.content.Branch.IsPending && !previous.Branch.IsPending ||
 		stored.Loss == wire.LossCopied || stored.State.IsRestoreUnchecked
 	if err != nil || !mayBeCopy || r.incarnation == 0 {
@@ -45,7 +45,7 @@ func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
 
 // recordHistory stores the history id of host, which has been admitted with g. An empty directory takes the id of the
 // cluster that it joins, because its own zero would be that of a copy's original.
-func (r *Registry) recordHistory(host wire.HostID, g *handshakeInfo) {
+func (r *Registry) recordHistory(host wire.HostID, g *HandshakeInfo) {
 	r.mutex.Lock()
 	if r.incarnation == 0 && !r.hasMetOriginal && r.content.History.ID == 0 && g.HistoryID != 0 {
 		r.content.History.ID = g.HistoryID
@@ -54,7 +54,7 @@ func (r *Registry) recordHistory(host wire.HostID, g *handshakeInfo) {
 	}
 	r.mutex.Unlock()
 	if g.Incarnation != 0 {
-		r.updatePeer(host, func(peer *peerRecord) { peer.HistoryID, peer.MetInHistoryID = g.HistoryID, r.content.History.ID })
+		r.UpdatePeer(host, func(peer *PeerRecord) { peer.HistoryID, peer.MetInHistoryID = g.HistoryID, r.content.History.ID })
 	}
 }
 

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"cmp"
@@ -45,7 +45,7 @@ func (r *Registry) beginMove() {
 // PrepareMove puts the id of a move that this run has begun into stored, so that the run after a crash announces the
 // same one. It reports whether stored.State must be durable before the first handshake. Call it directly after NewRegistry.
 func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
-	previous, err := decodeRegistry(&stored.State)
+	previous, err := DecodeRegistry(&stored.State)
 	depth := r.content.Branch.Depth + 1
 	move := r.content.Moves[depth]
 	if err != nil || move.ID != r.config.Process {
@@ -63,7 +63,7 @@ func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
 	return needsWrite
 }
 
-func (c *registryContent) forgetPeerMoves(minDepth int) {
+func (c *Content) forgetPeerMoves(minDepth int) {
 	for host, peer := range c.Peers {
 		if peer.Move.Depth >= minDepth {
 			peer.Move = peerMove{}
@@ -81,7 +81,7 @@ func (b branch) getCommonDepth(other branch) int {
 }
 
 // checkMove fails if another directory of host than the sender of g has moved with this host, or is expected to.
-func (r *Registry) checkMove(host wire.HostID, g *handshakeInfo) error {
+func (r *Registry) checkMove(host wire.HostID, g *HandshakeInfo) error {
 	r.mutex.Lock()
 	c := &r.content
 	known, addresses, depth := c.Peers[host].Move, r.listAddresses(host), c.Branch.getCommonDepth(g.Branch)
@@ -105,14 +105,14 @@ func (r *Registry) checkMove(host wire.HostID, g *handshakeInfo) error {
 }
 
 // isReachedAt reports whether one of addresses leads to the sender of g.
-func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *handshakeInfo) bool {
-	answers := r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess())}))
-	return slices.ContainsFunc(answers, func(answer handshakeInfo) bool { return answer.getProcess() == g.getProcess() })
+func (r *Registry) isReachedAt(host wire.HostID, addresses []string, g *HandshakeInfo) bool {
+	answers := r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&HandshakeInfo{ConflictingProcess: new(g.getProcess())}))
+	return slices.ContainsFunc(answers, func(answer HandshakeInfo) bool { return answer.getProcess() == g.getProcess() })
 }
 
 // recordMove stores the move of host, which has been admitted with g.
-func (r *Registry) recordMove(host wire.HostID, g *handshakeInfo) {
-	r.updatePeer(host, func(peer *peerRecord) {
+func (r *Registry) recordMove(host wire.HostID, g *HandshakeInfo) {
+	r.UpdatePeer(host, func(peer *PeerRecord) {
 		if depth := r.content.Branch.getCommonDepth(g.Branch); r.content.IsCopy && g.Moves[depth].ID != 0 {
 			peer.Move = peerMove{Depth: depth, ID: g.Moves[depth].ID}
 		}

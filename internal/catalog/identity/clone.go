@@ -1,9 +1,7 @@
-package catalog
+package identity
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -11,9 +9,9 @@ import (
 // A directory that is at a new address while its id runs elsewhere is a copy, whatever the operator has declared. It stores
 // that, and from then on connects only to other copies. Otherwise it would be admitted as soon as its original restarts.
 
-// markAsClone handles the evidence that another copy of this directory runs, or of that of a peer with which it has moved.
+// MarkAsClone handles the evidence that another copy of this directory runs, or of that of a peer with which it has moved.
 // A host that has kept its address is the original, and an empty one only replaces a machine that is still running.
-func (r *Registry) markAsClone() {
+func (r *Registry) MarkAsClone() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.hasNewAddress && !r.content.IsNew && !r.content.IsClone {
@@ -27,16 +25,17 @@ func (r *Registry) markAsClone() {
 	}
 }
 
-func (r *Registry) isClone() bool {
+// IsClone returns Content.IsClone.
+func (r *Registry) IsClone() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.content.IsClone
 }
 
 // checkCloneStatus fails if one of this host and host, which has sent g, is a clone, and the other is its original.
-func (r *Registry) checkCloneStatus(host wire.HostID, g *handshakeInfo) error {
+func (r *Registry) checkCloneStatus(host wire.HostID, g *HandshakeInfo) error {
 	if g.IsClone && g.Address == r.config.Peers[host] {
-		r.markAsClone()
+		r.MarkAsClone()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -55,26 +54,9 @@ func describeClone(host wire.HostID) error {
 		"on it; with an empty data directory it joins too", host)
 }
 
-// disconnectClone ends the connections that the host had made before it was found to be a clone.
-func (a *Agent) disconnectClone() {
-	if !a.hasDisconnectedClone && a.registry.isClone() {
-		a.hasDisconnectedClone = true
-		for _, host := range slices.Sorted(maps.Keys(a.registry.getPeers())) {
-			a.environment.Disconnect(host)
-		}
-	}
-}
-
-// separateCopy makes a clone of a copy that has had a leader, because its logs no longer continue the original's.
-func (a *Agent) separateCopy() {
-	if a.host.HasHadLeader && a.registry.markCopyAsClone() {
-		a.hasDisconnectedClone = true // it has met no original
-	}
-}
-
-// markCopyAsClone reports whether the host has only now become a clone. One that markAsClone has marked may still be
+// MarkCopyAsClone reports whether the host has only now become a clone. One that MarkAsClone has marked may still be
 // connected to its original.
-func (r *Registry) markCopyAsClone() (isNewClone bool) {
+func (r *Registry) MarkCopyAsClone() (isNewClone bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	c := &r.content

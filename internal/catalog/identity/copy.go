@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"cmp"
@@ -57,7 +57,7 @@ func (r *Registry) compareAddresses() {
 }
 
 // listKnownAddresses returns the addresses at which the directory knows each peer.
-func (c *registryContent) listKnownAddresses() map[wire.HostID][]string {
+func (c *Content) listKnownAddresses() map[wire.HostID][]string {
 	addresses := map[wire.HostID][]string{}
 	for host, peer := range c.Peers {
 		if peer.Announced != "" {
@@ -71,7 +71,7 @@ func (c *registryContent) listKnownAddresses() map[wire.HostID][]string {
 }
 
 // markAsCopy sets the stored addresses aside, until a host confirms that they are of this cluster.
-func (c *registryContent) markAsCopy() {
+func (c *Content) markAsCopy() {
 	c.IsCopy = true
 	for host, peer := range c.Peers {
 		peer.Registered = cmp.Or(peer.Announced, peer.Registered)
@@ -84,7 +84,7 @@ func (c *registryContent) markAsCopy() {
 
 // compareCopyStatus takes the status of a peer that has been admitted with g. An empty host has no evidence of its own,
 // so it confirms nothing, and it becomes part of a copy that it joins.
-func (r *Registry) compareCopyStatus(g *handshakeInfo) {
+func (r *Registry) compareCopyStatus(g *HandshakeInfo) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.hasMetOriginal = r.hasMetOriginal || g.isOriginal() && !r.content.IsClone
@@ -129,7 +129,7 @@ func (r *Registry) MayLeadToOriginal(host wire.HostID, address string) bool {
 func (r *Registry) HasNewAddress() bool { return r.hasNewAddress }
 
 // getUsablePeer returns the record of host without the addresses that a copy ignores. The caller holds the mutex.
-func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
+func (r *Registry) getUsablePeer(host wire.HostID) PeerRecord {
 	peer := r.content.getUncopiedPeer(host)
 	if r.isAddressUnconfirmed {
 		peer.Override, peer.Announced, peer.Registered, peer.ConflictingAddress = "", "", "", ""
@@ -138,7 +138,7 @@ func (r *Registry) getUsablePeer(host wire.HostID) peerRecord {
 }
 
 // getUncopiedPeer returns the record of host without the addresses from before the directory was marked as a copy.
-func (c *registryContent) getUncopiedPeer(host wire.HostID) peerRecord {
+func (c *Content) getUncopiedPeer(host wire.HostID) PeerRecord {
 	peer := c.Peers[host]
 	if c.IsCopy {
 		peer.Registered = ""

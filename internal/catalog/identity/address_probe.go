@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"cmp"
@@ -15,14 +15,15 @@ import (
 // sends probes there instead: handshakes that admit no process and store no address. Stored addresses lead to originals,
 // so a probe confirms its receiver, which then probes the sender's address. See journal/clones-and-copies.md.
 
-var errAddressUnconfirmed = errors.New("this host ignores its stored addresses, because none of its Peers is at one and no " +
+// ErrAddressUnconfirmed says why a host with Registry.IsAddressUnconfirmed reaches no peer.
+var ErrAddressUnconfirmed = errors.New("this host ignores its stored addresses, because none of its Peers is at one and no " +
 	"host has reached it at its own; start the other hosts, or add the address that one of them announces to --peers " +
 	"(Config.Peers); if it is a copy, instead give it its own --advertise-address (Config.AdvertiseAddr)")
 
 // ProbeStoredAddresses asks up to maxContactCount stored peers to confirm this host's address. Consecutive values of
 // round cover all peers. It waits for RegistryConfig.FetchHandshakeInfos.
 func (r *Registry) ProbeStoredAddresses(round int) {
-	peers := r.getPeers()
+	peers := r.GetPeers()
 	delete(peers, r.config.Host)
 	batches := slices.Collect(slices.Chunk(slices.Sorted(maps.Keys(peers)), catalogstate.MaxContactCount))
 	if len(batches) == 0 {
@@ -50,17 +51,17 @@ func (r *Registry) sendAddressProbe(host wire.HostID, fallbackAddress string, re
 	}
 	// An earlier release answers a handshake info with an empty ConflictingProcess, and neither admits nor reports its sender.
 	probe := r.buildHandshakeInfo()
-	probe.ConflictingProcess, probe.ProbedAddress, probe.IsAddressUnconfirmed = &process{}, announced, requestsProbe
+	probe.ConflictingProcess, probe.ProbedAddress, probe.IsAddressUnconfirmed = &Process{}, announced, requestsProbe
 	r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(probe))
 }
 
-func (g *handshakeInfo) isAddressProbe() bool {
-	return g.ConflictingProcess != nil && *g.ConflictingProcess == process{} && g.ProbedAddress != ""
+func (g *HandshakeInfo) isAddressProbe() bool {
+	return g.ConflictingProcess != nil && *g.ConflictingProcess == Process{} && g.ProbedAddress != ""
 }
 
 // handleAddressProbe handles the probe g from host.
-func (r *Registry) handleAddressProbe(host wire.HostID, g *handshakeInfo) {
-	if r.checkAdmission(host, g) != nil {
+func (r *Registry) handleAddressProbe(host wire.HostID, g *HandshakeInfo) {
+	if r.CheckAdmission(host, g) != nil {
 		return
 	}
 	if g.ProbedAddress == r.config.Address {

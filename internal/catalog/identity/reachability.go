@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"encoding/json"
@@ -20,7 +20,7 @@ type formerName struct {
 }
 
 // hasStayedAt reports whether the sender is a host of the cluster with depth, and is not in doubt about that.
-func (g *handshakeInfo) hasStayedAt(depth int) bool {
+func (g *HandshakeInfo) hasStayedAt(depth int) bool {
 	isAtDepth := depth == 0 && g.isOriginal() || g.hasBranch() && g.Branch == branch{Depth: depth}
 	return isAtDepth && !g.IsAddressUnconfirmed
 }
@@ -33,10 +33,10 @@ func hashPeers(peers map[wire.HostID]string) uint64 {
 
 // probePreviousAddress dials the address about which host is in doubt. If that reaches the sender of g, it replaces g by
 // the answer. It fails if this host might take the sender's original for the sender.
-func (r *Registry) probePreviousAddress(host wire.HostID, g *handshakeInfo) error {
+func (r *Registry) probePreviousAddress(host wire.HostID, g *HandshakeInfo) error {
 	own := r.buildHandshakeInfo()
 	probe := func(address string) {
-		request := catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
+		request := catalogstate.EncodeJSON(&HandshakeInfo{ConflictingProcess: new(g.getProcess()), ProbedAddress: address})
 		for _, answer := range r.fetchHandshakeInfos(host, []string{address}, request) {
 			if answer.getProcess() == g.getProcess() {
 				*g = answer
@@ -58,7 +58,7 @@ func (r *Registry) probePreviousAddress(host wire.HostID, g *handshakeInfo) erro
 
 // checkOwnAddress ends this host's doubt about its address, as far as host, which has sent g, can. It reports whether the
 // host is still unable to tell if it is a copy with its original's address.
-func (r *Registry) checkOwnAddress(host wire.HostID, g *handshakeInfo) (isUnconfirmed bool) {
+func (r *Registry) checkOwnAddress(host wire.HostID, g *HandshakeInfo) (isUnconfirmed bool) {
 	own := r.buildHandshakeInfo()
 	if own.FormerName.Address != "" && g.hasStayedAt(own.FormerName.Depth) {
 		// A dialer has not seen this host's handshake info yet, so it has not probed.
@@ -95,13 +95,13 @@ func (r *Registry) confirmAddress(address string) {
 
 // fetchHandshakeInfos returns the valid answers of RegistryConfig.FetchHandshakeInfos. A process that is refused anyway, such as
 // another cluster's, is no evidence.
-func (r *Registry) fetchHandshakeInfos(host wire.HostID, addresses []string, request []byte) (answers []handshakeInfo) {
+func (r *Registry) fetchHandshakeInfos(host wire.HostID, addresses []string, request []byte) (answers []HandshakeInfo) {
 	if len(addresses) == 0 || r.config.FetchHandshakeInfos == nil {
 		return nil
 	}
 	for _, data := range r.config.FetchHandshakeInfos(host, addresses, request) {
-		var answer handshakeInfo
-		if json.Unmarshal(data, &answer) == nil && r.checkAdmission(host, &answer) == nil {
+		var answer HandshakeInfo
+		if json.Unmarshal(data, &answer) == nil && r.CheckAdmission(host, &answer) == nil {
 			answers = append(answers, answer)
 		}
 	}

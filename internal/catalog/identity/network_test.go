@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"fmt"
@@ -49,9 +49,9 @@ func formatPeers(prefix string, hosts ...wire.HostID) map[wire.HostID]string {
 // newRegistryNetwork returns the directories of a stopped cluster at the addresses a1 to a5, with the seeds 1 to 3.
 func newRegistryNetwork(t *testing.T) (*registryNetwork, map[wire.HostID]wire.HostState) {
 	n := &registryNetwork{T: t, listeners: map[string]*registryProcess{}}
-	stored := registryContent{Peers: map[wire.HostID]peerRecord{}}
+	stored := Content{Peers: map[wire.HostID]PeerRecord{}}
 	for host, address := range formatPeers("a", 1, 2, 3, 4, 5) {
-		stored.Peers[host] = peerRecord{Registered: address}
+		stored.Peers[host] = PeerRecord{Registered: address}
 	}
 	images := map[wire.HostID]wire.HostState{}
 	for host := range stored.Peers {
@@ -93,7 +93,7 @@ func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o st
 func (n *registryNetwork) startHosts(images map[wire.HostID]wire.HostState, prefix string, hosts ...wire.HostID) (first *registryProcess) {
 	for _, host := range slices.Backward(hosts) {
 		image := images[host]
-		if content, _ := decodeRegistry(&image); content.Address != "" && content.Address != fmt.Sprint(prefix, host) {
+		if content, _ := DecodeRegistry(&image); content.Address != "" && content.Address != fmt.Sprint(prefix, host) {
 			image = adoptImage(image)
 		}
 		first = n.startHost(host, image, startOptions{address: fmt.Sprint(prefix, host), peers: formatPeers(prefix, 1, 2, 3)})
@@ -144,7 +144,7 @@ func (n *registryNetwork) connectHosts() {
 func (p *registryProcess) connectTo(acceptor *registryProcess) {
 	if err := acceptor.CheckHandshakeInfo(p.config.Host, p.GetHandshakeInfo()); err != nil {
 		if wire.NewRefusal(err).Code == wire.RefusalDuplicateID {
-			p.markAsClone()
+			p.MarkAsClone()
 		}
 	} else if p.CheckHandshakeInfo(acceptor.config.Host, acceptor.GetHandshakeInfo()) == nil {
 		p.connected[acceptor], acceptor.connected[p] = true, true
@@ -155,7 +155,7 @@ func (p *registryProcess) connectTo(acceptor *registryProcess) {
 func (n *registryNetwork) electLeader() {
 	n.connectHosts()
 	for _, p := range n.processes {
-		p.markCopyAsClone()
+		p.MarkCopyAsClone()
 	}
 }
 

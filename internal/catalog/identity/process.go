@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"cmp"
@@ -12,20 +12,20 @@ import (
 // A host id has one live process. Before a host accepts another process or address of a peer, it asks who runs at the
 // addresses that it knows. See journal/clones-and-copies.md.
 
-// process identifies one run of a host.
-type process struct {
+// Process identifies one run of a host.
+type Process struct {
 	ID      uint64 `json:"id,omitempty"`
 	Address string `json:"address,omitempty"`
 }
 
-func (g *handshakeInfo) getProcess() process { return process{ID: g.Process, Address: g.Address} }
+func (g *HandshakeInfo) getProcess() Process { return Process{ID: g.Process, Address: g.Address} }
 
 // admitProcess fails if another process than the sender of g answers as host. A refusal or silence admits it, so that
 // a machine can be replaced.
-func (r *Registry) admitProcess(host wire.HostID, g *handshakeInfo) error {
+func (r *Registry) admitProcess(host wire.HostID, g *HandshakeInfo) error {
 	conflictingProcess := g.getProcess()
 	addresses, conflictingAddress := r.listConflictingAddresses(host, conflictingProcess)
-	for _, answer := range r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&handshakeInfo{ConflictingProcess: &conflictingProcess})) {
+	for _, answer := range r.fetchHandshakeInfos(host, addresses, catalogstate.EncodeJSON(&HandshakeInfo{ConflictingProcess: &conflictingProcess})) {
 		// A clone that was admitted while its original was down must not keep that out.
 		if answer.getProcess() != conflictingProcess && (!answer.IsClone || r.IsCopy()) {
 			r.finishConflictCheck(host, conflictingAddress, true)
@@ -53,8 +53,8 @@ func (r *Registry) getRecordedAddress(host wire.HostID) string {
 }
 
 // listConflictingAddresses returns the addresses at which another process than conflicting process may run as host, and the
-// peerRecord.ConflictingAddress that they cover.
-func (r *Registry) listConflictingAddresses(host wire.HostID, conflictingProcess process) (addresses []string, conflictingAddress string) {
+// PeerRecord.ConflictingAddress that they cover.
+func (r *Registry) listConflictingAddresses(host wire.HostID, conflictingProcess Process) (addresses []string, conflictingAddress string) {
 	recorded := r.getRecordedAddress(host)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -68,7 +68,7 @@ func (r *Registry) listConflictingAddresses(host wire.HostID, conflictingProcess
 }
 
 // listEarlierAddresses returns the addresses to check if conflicting process is not the last process of host. The caller holds the mutex.
-func (r *Registry) listEarlierAddresses(host wire.HostID, conflictingProcess process, recorded string) []string {
+func (r *Registry) listEarlierAddresses(host wire.HostID, conflictingProcess Process, recorded string) []string {
 	admitted, isKnown := r.processes[host]
 	if isKnown && admitted == conflictingProcess {
 		return nil
@@ -89,14 +89,14 @@ func (r *Registry) listEarlierAddresses(host wire.HostID, conflictingProcess pro
 	return nil
 }
 
-func (r *Registry) isOwnProcess(p *process) bool {
-	return *p == process{ID: r.config.Process, Address: r.config.Address}
+func (r *Registry) isOwnProcess(p *Process) bool {
+	return *p == Process{ID: r.config.Process, Address: r.config.Address}
 }
 
 // reportOwnDuplicate tells the program that a peer has met conflicting process, unless that is this process or its predecessor,
 // whose last handshake the peer may check only after a restart.
-func (r *Registry) reportOwnDuplicate(conflictingProcess *process) {
-	if r.previousProcess != 0 && *conflictingProcess == (process{ID: r.previousProcess, Address: r.config.Address}) {
+func (r *Registry) reportOwnDuplicate(conflictingProcess *Process) {
+	if r.previousProcess != 0 && *conflictingProcess == (Process{ID: r.previousProcess, Address: r.config.Address}) {
 		return
 	}
 	if !r.isOwnProcess(conflictingProcess) && r.config.OnDuplicateID != nil && r.reportedDuplicate.Swap(conflictingProcess.ID) != conflictingProcess.ID {

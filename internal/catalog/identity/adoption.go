@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"encoding/json"
@@ -60,8 +60,8 @@ func (r *Registry) ListFormerClusterIDs() []string {
 }
 
 // updateStoredRegistry applies change to the registry in state.
-func updateStoredRegistry(state *wire.HostState, change func(*registryContent)) error {
-	content, err := decodeRegistry(state)
+func updateStoredRegistry(state *wire.HostState, change func(*Content)) error {
+	content, err := DecodeRegistry(state)
 	if err == nil {
 		change(&content)
 		state.Registry = catalogstate.EncodeJSON(&content)
@@ -71,7 +71,7 @@ func updateStoredRegistry(state *wire.HostState, change func(*registryContent)) 
 
 // AdoptDirectory lets the host of state replace its original, at any address. It reports whether that has changed state.
 func AdoptDirectory(state *wire.HostState) (hasChanged bool) {
-	return state.Incarnation != 0 && updateStoredRegistry(state, func(c *registryContent) {
+	return state.Incarnation != 0 && updateStoredRegistry(state, func(c *Content) {
 		c.IsAdopted, c.IsRejoining, c.IsClone, c.HasMoved = true, false, false, false
 		c.ExpectingHosts, c.Moves = nil, nil
 		c.forgetPeerMoves(0)
@@ -80,12 +80,12 @@ func AdoptDirectory(state *wire.HostState) (hasChanged bool) {
 
 // RecordRejoin makes the next run of the host of state take new replica ids, at any address.
 func RecordRejoin(state *wire.HostState) error {
-	return updateStoredRegistry(state, func(c *registryContent) { c.IsAdopted, c.IsRejoining = false, true })
+	return updateStoredRegistry(state, func(c *Content) { c.IsAdopted, c.IsRejoining = false, true })
 }
 
 // RecordClusterChange prepares state for leaving the cluster with formerID, to whose hosts its stored addresses lead.
 func RecordClusterChange(state *wire.HostState, formerID, newID string) error {
-	content, err := decodeRegistry(state)
+	content, err := DecodeRegistry(state)
 	switch {
 	case err != nil:
 		return err
@@ -96,7 +96,7 @@ func RecordClusterChange(state *wire.HostState, formerID, newID string) error {
 	case state.IsRestoreUnchecked: // the ids of the directories that it waits for are derived from formerID
 		return errors.New("the directory was restored and has not served yet; restore the backup with the new cluster id instead")
 	}
-	return updateStoredRegistry(state, func(c *registryContent) {
+	return updateStoredRegistry(state, func(c *Content) {
 		c.FormerClusterIDs = slices.Compact(append(c.FormerClusterIDs, formerID))
 		c.markAsCopy()
 		c.Branch.IsPending = true

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"testing"
@@ -21,7 +21,7 @@ func startMovedRegistry(
 }
 
 func TestRunAfterACrashAnnouncesTheSameMoveID(t *testing.T) {
-	image := wire.HostState{Incarnation: 1, Registry: catalogstate.EncodeJSON(&registryContent{Address: "old:1", Process: 3})}
+	image := wire.HostState{Incarnation: 1, Registry: catalogstate.EncodeJSON(&Content{Address: "old:1", Process: 3})}
 	for _, loss := range []wire.Loss{wire.LossNone, wire.LossCopied, wire.LossDamaged} {
 		firstID, durable := startMovedRegistry(t, image, loss, "new:1", 5)
 		secondID, _ := startMovedRegistry(t, durable, loss, "new:1", 7)
@@ -34,7 +34,7 @@ func TestRunAfterACrashAnnouncesTheSameMoveID(t *testing.T) {
 }
 
 func TestCopyThatIsAdoptedAfterACrashAnnouncesTheSameMoveID(t *testing.T) {
-	image := wire.HostState{Incarnation: 1, Registry: catalogstate.EncodeJSON(&registryContent{Address: "old:1", Process: 3})}
+	image := wire.HostState{Incarnation: 1, Registry: catalogstate.EncodeJSON(&Content{Address: "old:1", Process: 3})}
 	firstID, durable := startMovedRegistry(t, image, wire.LossCopied, "new:1", 5)
 	AdoptDirectory(&durable)
 	if secondID, _ := startMovedRegistry(t, durable, wire.LossNone, "new:1", 7); secondID != firstID {

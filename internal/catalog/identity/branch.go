@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import "github.com/lorimer-scheduling/termraft/internal/wire"
 
@@ -33,10 +33,10 @@ func (b branch) reopen() branch {
 }
 
 // hasBranch reports whether the sender's own data is evidence of its branch.
-func (g *handshakeInfo) hasBranch() bool { return g.IsCopy && !g.IsNew }
+func (g *HandshakeInfo) hasBranch() bool { return g.IsCopy && !g.IsNew }
 
 // checkBranch fails if one of this host and host, which has sent g, has had a leader in a copy of the other's cluster.
-func (c *registryContent) checkBranch(self, host wire.HostID, g *handshakeInfo) error {
+func (c *Content) checkBranch(self, host wire.HostID, g *HandshakeInfo) error {
 	if !c.IsCopy || c.IsNew || !g.hasBranch() || c.Branch.mayJoin(g.Branch) {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (c *registryContent) checkBranch(self, host wire.HostID, g *handshakeInfo) 
 }
 
 // joinBranch takes the branch of an admitted peer that has sent g, if that is further. It reports whether c has changed.
-func (c *registryContent) joinBranch(g *handshakeInfo, wasCopy bool) (hasChanged bool) {
+func (c *Content) joinBranch(g *HandshakeInfo, wasCopy bool) (hasChanged bool) {
 	previous := c.Branch
 	switch {
 	case !c.IsCopy:
