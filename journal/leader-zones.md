@@ -20,7 +20,8 @@ Only the chosen ones were built. The others were compared on paper.
 | Who acts | The preferred follower requests a transfer | Rejected. It cannot see that an operator has chosen the present leader |
 | | The leader yields in its housekeeping, through the handover window | Chosen. The sweep covers the sleeping groups, at about 3,000 a second |
 
-The preference ranks below the host's priority, in the order of campaigns and in the choice of a successor. So it needs no rule of its own
+The preference ranks below the host's priority, in the order of campaigns and in the choice of a successor. A voter that notices a failure first may still win, as in 6 of 60
+runs of a partition, and then hands over; a failover never waits for the preference. It needs no rule of its own
 for a drain, a disk fault or a slow host. A host that is alone in a distant zone counts as slow, and so gets no leadership unless
 `DisableLeaderBalancing` is set. A frame carries the priority but not its cause, so a leader cannot tell distance from a lack of CPU time.
 

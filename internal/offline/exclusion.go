@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -16,7 +16,7 @@ func (p *recoveryPlanner) checkExclusion(report *Report) error {
 	})
 	for i := range p.options.Reports {
 		other := &p.options.Reports[i]
-		isRefused, err := catalog.IsRefusedBy(report.HostID, report.Admission, other.Admission)
+		isRefused, err := identity.IsRefusedBy(report.HostID, report.Admission, other.Admission)
 		if err != nil {
 			return fmt.Errorf("decode the admission in the reports of hosts %d and %d: %w", report.HostID, other.HostID, err)
 		}

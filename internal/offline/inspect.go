@@ -4,7 +4,6 @@ package offline
 import (
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -84,7 +83,7 @@ func InspectDirectory(filesystem vfs.FS, path string) (*Inspection, error) {
 	if report.ExcludingVoters, err = identity.ReadExcludingVoters(&stored.State); err != nil {
 		return nil, err
 	}
-	if report.Admission, err = catalog.ReadAdmission(&stored.State); err != nil {
+	if report.Admission, err = identity.ReadAdmission(&stored.State); err != nil {
 		return nil, err
 	}
 	knownHosts, err := identity.ListStoredHosts(&stored.State)

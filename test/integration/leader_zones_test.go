@@ -81,11 +81,11 @@ func TestLeadersAreBalancedAmongTheirZonesUntilThePreferenceEnds(t *testing.T) {
 	})
 }
 
-func TestVoterInALeaderZoneWinsTheElectionAfterACrash(t *testing.T) {
+func TestDrainHandsOverWithinTheLeaderZones(t *testing.T) {
 	runManagedCluster(t, 3, func(c *directoryCluster) {
 		c.setLeaderZones(3, "zone-1", "zone-2")
 		c.expectLeadersOn(1, 2)
-		c.partitionHosts([]hostID{1}, []hostID{2, 3})
+		c.checkError(c.hosts[1].Drain(c.newContext()))
 		c.waitWithin(2*electionTimeout, "host 2 leads every group", func() bool { return c.countLeaderships(2) == managedGroupCount })
 	})
 }

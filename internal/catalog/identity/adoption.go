@@ -61,7 +61,7 @@ func (r *Registry) ListFormerClusterIDs() []string {
 
 // updateStoredRegistry applies change to the registry in state.
 func updateStoredRegistry(state *wire.HostState, change func(*Content)) error {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if err == nil {
 		change(&content)
 		state.Registry = catalogstate.EncodeJSON(&content)
@@ -85,7 +85,7 @@ func RecordRejoin(state *wire.HostState) error {
 
 // RecordClusterChange prepares state for leaving the cluster with formerID, to whose hosts its stored addresses lead.
 func RecordClusterChange(state *wire.HostState, formerID, newID string) error {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	switch {
 	case err != nil:
 		return err

@@ -23,7 +23,7 @@ type history struct {
 // BeginHistory draws a history id if another directory may continue the logs of stored, and reports whether it has. It
 // puts the id into stored, so that the loop's first batch has it. Call it once, directly after PrepareMove.
 func (r *Registry) BeginHistory(stored *wire.StoredHost) (hasBegun bool) {
-	previous, err := DecodeRegistry(&stored.State)
+	previous, err := decodeRegistry(&stored.State)
 	mayBeCopy := r.hasNewAddress || previous.IsAdopted || r.isRejoining || r.content.Branch.IsPending && !previous.Branch.IsPending ||
 		stored.Loss == wire.LossCopied || stored.State.IsRestoreUnchecked
 	if err != nil || !mayBeCopy || r.incarnation == 0 {

@@ -21,7 +21,7 @@ func TestMovedDirectoryDrawsAHistoryIDWithAnyMinimumVersion(t *testing.T) {
 			t.Fatal(err)
 		}
 		registry.BeginHistory(&stored)
-		content, err := DecodeRegistry(&stored.State)
+		content, err := decodeRegistry(&stored.State)
 		if err != nil || registry.GetHistoryID() != expectedID || content.History.ID != expectedID {
 			t.Errorf("with MinProtocolVersion %d, the history id is %d, and %d in the host state (%v); expected %d",
 				minProtocolVersion, registry.GetHistoryID(), content.History.ID, err, expectedID)

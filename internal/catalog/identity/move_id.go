@@ -45,7 +45,7 @@ func (r *Registry) beginMove() {
 // PrepareMove puts the id of a move that this run has begun into stored, so that the run after a crash announces the
 // same one. It reports whether stored.State must be durable before the first handshake. Call it directly after NewRegistry.
 func (r *Registry) PrepareMove(stored *wire.StoredHost) (needsWrite bool) {
-	previous, err := DecodeRegistry(&stored.State)
+	previous, err := decodeRegistry(&stored.State)
 	depth := r.content.Branch.Depth + 1
 	move := r.content.Moves[depth]
 	if err != nil || move.ID != r.config.Process {

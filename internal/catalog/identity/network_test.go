@@ -93,7 +93,7 @@ func (n *registryNetwork) startHost(host wire.HostID, image wire.HostState, o st
 func (n *registryNetwork) startHosts(images map[wire.HostID]wire.HostState, prefix string, hosts ...wire.HostID) (first *registryProcess) {
 	for _, host := range slices.Backward(hosts) {
 		image := images[host]
-		if content, _ := DecodeRegistry(&image); content.Address != "" && content.Address != fmt.Sprint(prefix, host) {
+		if content, _ := decodeRegistry(&image); content.Address != "" && content.Address != fmt.Sprint(prefix, host) {
 			image = adoptImage(image)
 		}
 		first = n.startHost(host, image, startOptions{address: fmt.Sprint(prefix, host), peers: formatPeers(prefix, 1, 2, 3)})

@@ -38,7 +38,7 @@ type Recovery struct {
 func RecordRecovery(
 	state *wire.HostState, lostHosts, survivors []wire.HostID, replaced map[wire.GroupID]uint64,
 ) (hasChanged bool, err error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if err != nil || content.Recovery == nil && len(replaced) == 0 {
 		return false, err
 	}
@@ -75,7 +75,7 @@ func RecordRecovery(
 
 // RecordSkippedHosts replaces the hosts for which the recovery in state, if any, does not wait. It follows RecordRecovery.
 func RecordSkippedHosts(state *wire.HostState, hosts []wire.HostID) (hasChanged bool, err error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if err != nil || content.Recovery == nil || slices.Equal(content.Recovery.SkippedHosts, hosts) {
 		return false, err
 	}
@@ -111,19 +111,19 @@ func (r *Registry) ListHeldFences() []wire.HostID {
 
 // ReadHeldFences is Registry.ListHeldFences for the registry in state.
 func ReadHeldFences(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	return content.listHeldFences(), err
 }
 
 // ListStoredHosts returns the hosts of which state records that they are part of the cluster.
 func ListStoredHosts(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	return content.KnownHosts.ListHosts(), err
 }
 
 // ReadCatalogLineage returns that of the catalog to which the host of state is bound, or zero.
 func ReadCatalogLineage(state *wire.HostState) (uint64, error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	return content.Catalog.Lineage, err
 }
 
@@ -152,7 +152,7 @@ func (r *Registry) RetainReplacedLineages(stored *wire.StoredHost) map[wire.Grou
 
 // ReadExcludingVoters returns the last known voters of the catalog if state records an exclusion, and nil otherwise.
 func ReadExcludingVoters(state *wire.HostState) ([]wire.HostID, error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if err != nil || !content.IsDeclaredLost && !content.IsDecommissioned {
 		return nil, err
 	}

@@ -178,8 +178,8 @@ type PeerRecord struct {
 	catalogstate.Exclusion
 }
 
-// DecodeRegistry returns the Content that state holds.
-func DecodeRegistry(state *wire.HostState) (Content, error) {
+// decodeRegistry returns the Content that state holds.
+func decodeRegistry(state *wire.HostState) (Content, error) {
 	content := Content{Peers: map[wire.HostID]PeerRecord{}}
 	if len(state.Registry) > 0 {
 		if err := json.Unmarshal(state.Registry, &content); err != nil {
@@ -195,7 +195,7 @@ func DecodeRegistry(state *wire.HostState) (Content, error) {
 // NewRegistry returns the registry that state holds. It marks an empty directory as new in state too, because the
 // loop may store an incarnation before the first step of the agent.
 func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error) {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if state.Incarnation == 0 {
 		content.IsNew = true
 		content.MayLackGroups = true

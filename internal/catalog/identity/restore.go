@@ -57,7 +57,7 @@ type acceptedLoss struct {
 // AcceptLoss changes state so that the host creates the groups again that it starts as an initial voter, and of which
 // no member has any data. If the host has a tombstone of a group, tombstones must list it.
 func AcceptLoss(state *wire.HostState, tombstones []wire.GroupID) error {
-	content, err := DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	content.AcceptedLoss = &acceptedLoss{Tombstones: tombstones}
 	state.Registry = catalogstate.EncodeJSON(&content)
 	return err

@@ -1,4 +1,4 @@
-package catalog
+package identity
 
 import (
 	"encoding/json"
@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -20,7 +19,7 @@ type storedAdmission struct {
 
 // ReadAdmission returns the encoded storedAdmission of the registry in state.
 func ReadAdmission(state *wire.HostState) ([]byte, error) {
-	content, err := identity.DecodeRegistry(state)
+	content, err := decodeRegistry(state)
 	if err != nil {
 		return nil, err
 	}
