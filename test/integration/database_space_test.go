@@ -59,22 +59,25 @@ func TestConcurrentRestoresOfDatabasesDoNotFillTheVolume(t *testing.T) {
 	})
 }
 
-// The restore is the only one, and its file takes exactly the space that the host has left, so that no write can fail.
+// The database takes twice the size of its snapshot, as the host's own estimate expects, but reserves nothing. The test
+// would pass if the host postponed that restore.
 func TestTemporaryFilesOfADatabaseDoNotFillTheVolume(t *testing.T) {
-	knownissue.ExpectFailure(t, "0 bytes are available during the restore", func(t *testing.T) {
-		var hasEnded atomic.Bool
-		runDuringRestore(t, 28<<20, func(c *fixture, _ io.Reader) error {
-			defer hasEnded.Store(true)
+	const pieceBytes, temporaryBytes = 1 << 20, 16 << 20
+	knownissue.ExpectFailure(t, "0 bytes are available", func(t *testing.T) {
+		runWithPendingRestore(t, 20<<20, func(c *fixture, _ io.Reader) error {
+			file, err := c.GetDisk(3).Create("/temporary")
+			requireNoError(c.t, err)
+			for size := int64(0); size < temporaryBytes && err == nil; size += pieceBytes {
+				err = vfs.ExtendFile(file, size, pieceBytes)
+			}
 			time.Sleep(2 * time.Second) // the host measures its volume meanwhile
-			c.createFile(3, "/temporary", c.GetHost(3).Stats().DiskAvailableBytes)
-			time.Sleep(2 * time.Second)
-			return c.GetDisk(3).Remove("/temporary")
+			return errors.Join(err, file.Close(), c.GetDisk(3).Remove("/temporary"))
 		}, func(t *testing.T, c *fixture) {
-			c.waitWithin(time.Minute, "the database is restored", func() bool {
+			for range 600 {
+				time.Sleep(100 * time.Millisecond)
 				availableBytes := c.GetHost(3).Stats().DiskAvailableBytes
-				expectTrue(t, availableBytes > 0, "%d bytes are available during the restore", availableBytes)
-				return hasEnded.Load()
-			})
+				expectTrue(t, availableBytes > 0, "%d bytes are available", availableBytes)
+			}
 		})
 	})
 }
@@ -127,9 +130,21 @@ func TestSnapshotThatCannotBeRestoredDoesNotKeepTheHostFull(t *testing.T) {
 	})
 }
 
-// runDuringRestore calls check once host 3 has begun to restore databaseGroup with restore. It has availableBytes before it
-// fetches that snapshot of 8 MiB. The group databaseGroup+1 has yet to start there, and needs a small snapshot.
+// runDuringRestore is runWithPendingRestore, but calls check once restore has begun.
 func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture, io.Reader) error, check func(*testing.T, *fixture)) {
+	var hasStarted atomic.Bool
+	runWithPendingRestore(t, availableBytes, func(c *fixture, input io.Reader) error {
+		hasStarted.Store(true)
+		return restore(c, input)
+	}, func(t *testing.T, c *fixture) {
+		c.WaitUntil("the restore has started", hasStarted.Load)
+		check(t, c)
+	})
+}
+
+// runWithPendingRestore calls check once host 3 needs to restore databaseGroup with restore. It has availableBytes before it
+// fetches that snapshot of 8 MiB. The group databaseGroup+1 has yet to start there, and needs a small snapshot.
+func runWithPendingRestore(t *testing.T, availableBytes int64, restore func(*fixture, io.Reader) error, check func(*testing.T, *fixture)) {
 	const stateBytes = 8 << 20
 	o := options{configure: func(config *termraft.Config) { config.SnapshotLogBytes = 1 }}
 	runCluster(t, o, func(t *testing.T, c *fixture) {
@@ -148,14 +163,9 @@ func runDuringRestore(t *testing.T, availableBytes int64, restore func(*fixture,
 		time.Sleep(time.Minute) // the log frees its unused files
 		c.leaveAvailableSpace(availableBytes, 3)
 
-		var hasStarted atomic.Bool
 		database := &peekingDatabase{}
-		database.setHook(stepRestore, func() error {
-			hasStarted.Store(true)
-			return restore(c, database.input)
-		})
+		database.setHook(stepRestore, func() error { return restore(c, database.input) })
 		c.startDatabaseReplica(3, databaseGroup, database)
-		c.WaitUntil("the restore has started", hasStarted.Load)
 		check(t, c)
 	})
 }
