@@ -127,7 +127,7 @@ func (s *Service) Open(settings Settings, _ *struct{}) error {
 // AssignLeaders transfers each group that this host leads to its home host, and returns Result.DisplacedCount.
 func (s *Service) AssignLeaders(_ struct{}, displacedCount *int) error {
 	for group := range s.settings.Load.GroupCount {
-		s.transferIfLeader(group, load.GetHomeHost(group))
+		s.transferIfLeader(group, s.settings.Load.GetHomeHost(group))
 	}
 	*displacedCount = s.countDisplacedGroups()
 	return nil
@@ -171,7 +171,7 @@ func (s *Service) transferIfLeader(group, target int) {
 func (s *Service) countDisplacedGroups() int {
 	count := 0
 	for group := range s.settings.Load.GroupCount {
-		if load.GetHomeHost(group) == s.settings.Host && !s.system.IsLeader(group) {
+		if s.settings.Load.GetHomeHost(group) == s.settings.Host && !s.system.IsLeader(group) {
 			count++
 		}
 	}
@@ -190,7 +190,7 @@ func (s *Service) churnLeaders(origin time.Time) int {
 		}
 		time.Sleep(time.Until(origin.Add(offset)))
 		group, round := step%config.ChurnGroupCount, step/config.ChurnGroupCount
-		previousTarget := (load.GetHomeHost(group) + round) % load.HostCount
+		previousTarget := (s.settings.Load.GetHomeHost(group) + round) % load.HostCount
 		if offset >= 0 && round > 0 && previousTarget == s.settings.Host && s.system.IsLeader(group) {
 			transferCount++
 		}

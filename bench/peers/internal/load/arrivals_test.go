@@ -29,7 +29,7 @@ func TestHostsTogetherOfferTheConfiguredDistribution(t *testing.T) {
 					continue
 				}
 				writeCounts[request.Group]++
-				if !config.NeedsForwarding() && GetHomeHost(int(request.Group)) != host {
+				if !config.NeedsForwarding() && config.GetHomeHost(int(request.Group)) != host {
 					t.Fatalf("%s: host %d proposes to group %d", name, host, request.Group)
 				}
 			}

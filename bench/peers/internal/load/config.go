@@ -39,6 +39,8 @@ type Config struct {
 	ReadsPerWrite float64
 	// Forward spreads each group's proposals over all replicas, instead of submitting them on its home host.
 	Forward bool
+	// HasOneLeader makes host 0 the home host of every group.
+	HasOneLeader bool
 	// DisableRetries abandons a request after its first failed attempt.
 	DisableRetries bool
 	// ChurnGroupCount is the number of hottest groups that change leader three times per second.
@@ -53,7 +55,12 @@ type Config struct {
 }
 
 // GetHomeHost returns the host that leads group at the start of a run.
-func GetHomeHost(group int) int { return group % HostCount }
+func (c Config) GetHomeHost(group int) int {
+	if c.HasOneLeader {
+		return 0
+	}
+	return group % HostCount
+}
 
 // IsIdle reports whether the run has no requests.
 func (c Config) IsIdle() bool { return c.Rate == 0 && c.Window == 0 }
@@ -69,7 +76,7 @@ func (c Config) isLargeGroup(group int) bool {
 
 // getProposalShare returns the fraction of group's proposals that host submits.
 func (c Config) getProposalShare(host, group int) float64 {
-	home := GetHomeHost(group)
+	home := c.GetHomeHost(group)
 	if c.Forward || home == c.KilledHost {
 		return c.getEvenShare(host)
 	}

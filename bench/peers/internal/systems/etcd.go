@@ -150,7 +150,7 @@ func (e *etcd) startGroup(index int) error {
 		AsyncStorageWrites: true,
 		Logger:             &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
-	if err != nil || load.GetHomeHost(index) != e.environment.Host {
+	if err != nil || e.environment.GetHomeHost(index) != e.environment.Host {
 		return err
 	}
 	e.markDirty(group)

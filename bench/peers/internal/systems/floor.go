@@ -43,7 +43,7 @@ type floor struct {
 
 func openFloor(environment Environment) (load.System, error) {
 	f := &floor{
-		fixedLeadership: fixedLeadership{environment.Host},
+		fixedLeadership: fixedLeadership{environment.Config, environment.Host},
 		environment:     environment,
 		unwritten:       load.NewQueue[byte](),
 	}

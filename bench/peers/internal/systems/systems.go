@@ -114,9 +114,12 @@ func (d Definition) CheckSupport(config load.Config) error {
 }
 
 // fixedLeadership implements the leadership methods of load.System for a system without elections.
-type fixedLeadership struct{ host int }
+type fixedLeadership struct {
+	config load.Config
+	host   int
+}
 
-func (f fixedLeadership) IsLeader(group int) bool { return load.GetHomeHost(group) == f.host }
+func (f fixedLeadership) IsLeader(group int) bool { return f.config.GetHomeHost(group) == f.host }
 
 func (fixedLeadership) TransferLeadership(group, target int) {
 	panic(fmt.Sprintf("transfer of group %d to host %d: leadership is fixed", group, target))
@@ -130,7 +133,7 @@ type harnessOnly struct {
 }
 
 func openHarnessOnly(environment Environment) (load.System, error) {
-	return &harnessOnly{fixedLeadership: fixedLeadership{environment.Host}, tracker: environment.Tracker}, nil
+	return &harnessOnly{fixedLeadership: fixedLeadership{environment.Config, environment.Host}, tracker: environment.Tracker}, nil
 }
 
 func (h *harnessOnly) Submit(request load.Request) {
