@@ -24,7 +24,7 @@ var streamDefects = []defect{
 	{"record is acknowledged for a new id", "raft/stream_commit.go", " || b.number < f.firstBatch", ""},
 	{
 		"record commits after its leadership", "raft/stream_commit.go",
-		"s.isCurrent() && s.replica.commit", "s.replica.commit",
+		"s.isCurrent() && max(s.replica.commit", "max(s.replica.commit",
 	},
 	{"uncommitted record is reported", "raft/stream_commit.go", "report.Exclude(i)", ""},
 	{
@@ -98,7 +98,6 @@ var streamDefects = []defect{
 
 	// Bypassing the replica.
 	{"record bypasses before it is durable", "loop/batch.go", "raft.BypassDurable", "raft.BypassAll"},
-	{"record bypasses an earlier record", "raft/fast_path.go", "record.first != h.oldest.first+uint64(h.dispatchedCount) || ", ""},
 	{"leader commits a batch without a majority", "raft/leader_path.go", "own.early.quorum = quorumCount + 1", "own.early.quorum = quorumCount"},
 	{
 		"leader counts an unsealed write as sealed", "raft/leader_path.go",
@@ -115,7 +114,7 @@ var streamDefects = []defect{
 	{"lost batch stays on the fast path", "raft/leader.go", "r.hasOverdueRecord() {", "false {"},
 	{"followers change on the fast path", "raft/leader.go", "r.leaveFastPath() // its state refers to the current followers", ""},
 	{"every tick ends a busy leader's fast path", "raft/leader_path.go", ">= e.GetHeartbeatInterval()/2", ">= 0"},
-	{"earlier record is not dispatched", "raft/fast_path.go", "next := hot.oldest; !committed", "next := committed; !committed"},
+	{"record bypasses an earlier record", "raft/fast_path.go", "next := hot.oldest; !committed", "next := committed; !committed"},
 	{"late fast quorum of a batch is ignored", "raft/seal.go", "e.sender.findBatch(w.batchNumber).requestBatchSeals()", ""},
 	{"record bypasses uncommitted entries", "raft/fast_path.go", "r.commit != r.log.last {", "false {"},
 	{"record bypasses undispatched entries", "loop/batch.go", " || a.dispatched != r.raft.GetCommit()", ""},
