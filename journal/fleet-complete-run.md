@@ -32,3 +32,15 @@ Then two alternating runs of each release without faults, with the profiler on. 
 
 The hosts used 4.5 to 4.7 of the 25 cores in all four runs, and the machines were 65% busy in the rehearsal, so the tunnels and the kernel
 take most. The new code is no faster here, and its median for the hot group is 10 ms worse. It does not collapse, so the large run went ahead.
+
+## 1,000 hosts on one machine
+
+With 6,000 groups, an election timeout of 1 s, 6,000 proposals a second and sparse `Peers`, 0.4.0 had not formed after 170 s on
+32 cores. Its leftover files then exhausted the memory of the later runs, so that attempt says nothing about 0.5.0. An idle host costs
+about 0.02 cores, so `local-1000.json` has an election timeout of 3 s and 1,000 proposals a second.
+
+Its first run committed every write, but four hosts failed the growth check, with up to 21 more descriptors. All four were forwarders
+of the [control tree](control-traffic.md). A series of socket counts, with 300 hosts, showed waves of polls, and then a plateau of 17
+further sockets that began when the hosts were asked to catch up. The tool's own `WaitReady` makes each host open a bulk connection to its
+forwarder, which closes after five idle election timeouts, and the tool waited for only three. Most runs passed because the sample
+before the load fell on the same plateau. The tool now waits for up to seven, with the same limits.

@@ -227,7 +227,7 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 		return n.host.settle(ctx)
 	case step == StepSampleAfter:
 		if n.host != nil {
-			n.host.waitForDirectRoutes(ctx)
+			n.host.waitForIdleSockets(ctx)
 		}
 		n.sendSample(report.StageAfter)
 	}

@@ -90,11 +90,11 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	return sample
 }
 
-// waitForDirectRoutes lets the parallel dials and the tunnels of a fault that has just ended close. That takes up to three
-// election timeouts, so any socket that remains afterwards counts as a leak.
-func (h *host) waitForDirectRoutes(ctx context.Context) {
+// waitForIdleSockets lets the tunnels of a fault that has just ended close, and the connections that the other hosts' WaitReady
+// has opened to this one. The latter close after five election timeouts, so any socket that remains after seven counts as a leak.
+func (h *host) waitForIdleSockets(ctx context.Context) {
 	electionTimeout := h.Scenario.ElectionTimeout.Duration()
-	ctx, cancel := context.WithTimeout(ctx, 3*electionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 7*electionTimeout)
 	defer cancel()
 	for {
 		plannedCount := h.countPlannedSockets()
