@@ -94,6 +94,10 @@ Twice the calm latency plus ET/32 was kept. **The first design aimed for ET/128,
 carry,** because the cost of a round, a write and a Pebble batch is then shared by few proposals. A saturated Go process also reads its sockets only every 10 ms.
 So 30 ms needs idle cores, and not only short queues. In periods of 8 ms the ceiling fell to its minimum whenever a period had no completion of a large window.
 
+With that target from its first period, a cold start of 150,000 blocking calls a second on five one-core hosts committed 72,000 and 77,000/s in its first 2 s,
+against 118,000 and 141,000 without a ceiling. A new ceiling therefore adds ET/8 to its target, which falls to zero in ET/2. At 125,000/s offered, three
+alternating runs then committed 106,000, 125,000 and 125,000/s, against 96,000, 125,000 and 104,000.
+
 A ceiling never holds a host below 1.25 times its earlier rate, so slower links refuse nothing.
 
 ## Wrong guesses

@@ -7,8 +7,9 @@ const (
 	ceilingPeriodDivisor = 128
 	// minCeilingBytes admits one proposal at a time in each group.
 	minCeilingBytes = 64
-	// The bounds of a ceiling's growth in one period, before and after the latency has first exceeded its target.
-	maxInitialCeilingGain, maxCeilingGain = 4, 1.25
+	// A new ceiling adds an eighth of the election timeout to its target, which falls to zero in half of one. A burst or a step in the
+	// load can open its windows meanwhile.
+	onsetDelayDivisor, onsetDurationDivisor = 8, 2
 	// minBriefGain bounds its fall until the latency has exceeded the target for the usual queueing delay. A stall of the host
 	// delays the proposals of one round trip, whatever the ceiling is.
 	minBriefGain = 0.8
@@ -31,11 +32,11 @@ const (
 // priority. See journal/priorities.md.
 type ceiling struct {
 	// limitBytes is zero if there is no limit. reachedAt is when it last kept a proposal waiting.
-	limitBytes       int
-	reachedAt        time.Duration
-	hasFoundCapacity bool
-	highCallAt       time.Duration
-	excessLatency    conditionTimer
+	limitBytes    int
+	reachedAt     time.Duration
+	limitedSince  time.Duration
+	highCallAt    time.Duration
+	excessLatency conditionTimer
 
 	period ceilingPeriod
 	// rate is the mean of the released bytes a second. calmRate and calmLatency are means from outside any overload.
@@ -96,14 +97,18 @@ func (c *ceiling) finishPeriod(now, electionTimeout time.Duration, demandBytes i
 		c.reachedAt = now
 	}
 	target := 2*c.calmLatency + usualDelay/2
-	gain := float64(target) / float64(latency+1)
+	if c.limitBytes == 0 {
+		c.limitedSince = now
+	}
+	onsetDelay := max(electionTimeout-onsetDurationDivisor*(now-c.limitedSince), 0) / onsetDelayDivisor
+	gain := float64(target+onsetDelay) / float64(latency+1)
 	if !c.excessLatency.update(now, gain < 1, usualDelay) {
 		gain = max(gain, minBriefGain)
 	}
 	if isAllowed && c.reachedAt != 0 && now-c.reachedAt < electionTimeout/burstDurationDivisor {
 		c.setLimit(p.peakBytes, gain)
 	} else {
-		c.limitBytes, c.hasFoundCapacity = 0, false
+		c.limitBytes = 0
 	}
 	if c.limitBytes > minCeilingBytes { // at the minimum, the latency is no longer that of a queue
 		return
@@ -121,17 +126,13 @@ func (c *ceiling) finishPeriod(now, electionTimeout time.Duration, demandBytes i
 
 // setLimit takes the size of the largest window, and the ratio of the target latency to the one that it has had.
 func (c *ceiling) setLimit(peakBytes int, gain float64) {
-	maxGain := float64(maxInitialCeilingGain)
-	if c.hasFoundCapacity = c.hasFoundCapacity || gain < 1; c.hasFoundCapacity {
-		maxGain = maxCeilingGain
-	}
 	if c.rate < minRateMultiple*c.calmRate {
-		gain = max(gain, maxCeilingGain)
+		gain = max(gain, minRateMultiple)
 	}
 	limitBytes := int(float64(max(peakBytes, minCeilingBytes)) * min(gain, maxGain))
 	if gain >= 1 {
-		// The period may lack a completion of the largest window, and one proposal may exceed the limit.
-		limitBytes = max(limitBytes, min(int(float64(c.limitBytes)*min(gain, maxGain)), max(c.limitBytes, initialWindowBytes)))
+		// A window whose one proposal exceeds the limit has had nothing ahead of it.
+		limitBytes = max(limitBytes, c.limitBytes, min(int(float64(c.limitBytes)*gain), initialWindowBytes))
 	}
 	c.limitBytes = max(limitBytes, minCeilingBytes)
 }
