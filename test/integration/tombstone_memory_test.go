@@ -16,7 +16,8 @@ import (
 // The test is not parallel, because it measures the heap of the process.
 func TestDestroyedGroupLeavesOnlyItsTombstone(t *testing.T) {
 	// Every host is a member of the catalog, whose record takes a quarter of the bound.
-	const hostCount, groupCount, maxBytesPerGroup = 3, 1000, 950
+	// Queues and buffers of bounded size make a measurement vary by 200 KB, which is 70 bytes for each replica of one round.
+	const hostCount, groupCount, roundCount, maxBytesPerGroup = 3, 1000, 4, 950
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", hostCount, 0)
 		c.usesCallback = true
@@ -39,7 +40,11 @@ func TestDestroyedGroupLeavesOnlyItsTombstone(t *testing.T) {
 			return measureHeapBytes()
 		}
 		before := createAndDestroy(1)
-		bytesPerGroup := (createAndDestroy(1+groupCount) - before) / (hostCount * groupCount)
+		var after int64
+		for round := range groupID(roundCount) {
+			after = createAndDestroy(1 + (round+1)*groupCount)
+		}
+		bytesPerGroup := (after - before) / (hostCount * groupCount * roundCount)
 		t.Logf("each host keeps %d bytes for a destroyed group", bytesPerGroup)
 		expectTrue(t, bytesPerGroup <= maxBytesPerGroup, "%d bytes stay, expected at most %d", bytesPerGroup, maxBytesPerGroup)
 	})
