@@ -151,12 +151,14 @@ func (h *host) recoverDirectory(options offline.RecoveryOptions) (refused []wire
 		mayLoseWrites := !h.disk.hasLostPower
 		h.crash(true)
 		h.disk.crashCountdown, options.Log = 0, h.getLogOptions()
-		plan, err = offline.PlanRecovery(options)
+		// The checker keeps the first plan, because this one changes nothing if the power loss has followed the last write.
+		var repeated *offline.Plan
+		repeated, err = offline.PlanRecovery(options)
 		if mayLoseWrites && strings.Contains(fmt.Sprint(err), "inspect all survivors again") {
 			return nil, true
 		}
 		h.requireNoError("plan the recovery", err)
-		err = plan.Execute()
+		err = repeated.Execute()
 	}
 	h.disk.crashCountdown = 0
 	h.requireNoError("recover", err)
