@@ -50,7 +50,7 @@ type clientConnection struct {
 	needsSlot      atomic.Bool
 	// isDialled says that the host's kernel has accepted the connection.
 	isDialled atomic.Bool
-	// A chunk of a large write, or of a large reply, has been transferred since the monitor's last check.
+	// A chunk of a large write, or a part of a large reply, has been transferred since the monitor's last check.
 	hasWrittenChunk, hasReadChunk atomic.Bool
 	pacer                         hold.Pacer
 }
@@ -113,7 +113,15 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.ClientSessionCache = session
 	}
-	conn, err := wrapTLS(rawio.Wrap(rawConn), tlsConfig, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
+	// Every packet of a large reply is progress. On a slow link, a chunk or a TLS record can take longer than a stall.
+	isInLargeFrame := false
+	socket := observedConn{rawio.Wrap(rawConn), func() {
+		if isInLargeFrame {
+			connection.hasReadChunk.Store(true)
+			connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
+		}
+	}}
+	conn, err := wrapTLS(socket, tlsConfig, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
 	if err != nil {
 		return err
 	}
@@ -122,10 +130,7 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	}
 	releaseSlot()
 	frames := newSmallFrameReader(conn)
-	frames.onProgress = func() {
-		connection.hasReadChunk.Store(true)
-		connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
-	}
+	frames.isInLargeFrame = &isInLargeFrame
 	if err := c.completeHandshake(connection, frames, session); err != nil {
 		return fmt.Errorf("handshake: %w", err)
 	}

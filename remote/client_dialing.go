@@ -76,6 +76,10 @@ func (c *Client) isReconnecting(target *endpoint, now time.Time) bool {
 // delayNextDial follows the end of target's connection. The first delay is one check.
 func (c *Client) delayNextDial(target *endpoint, now time.Time) {
 	interval := c.getMonitorInterval()
+	if now.Sub(target.failedAt) > failureLifetime.ToDuration(c.config.ElectionTimeout) {
+		target.failureCount = 0
+	}
+	target.failedAt = now
 	backoff := min(interval<<min(target.failureCount, 8)-interval, maxDialBackoffChecks*interval)
 	if errors.Is(target.dialErr, termraft.ErrOverloaded) {
 		backoff = maxDialBackoffChecks * interval

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -157,9 +156,7 @@ func TestCallThatBlocksOthersGetsItsValueAfterAConnectionReset(t *testing.T) {
 }
 
 func TestCallThatBlocksOthersGetsItsValueAfterTwoUnrelatedResets(t *testing.T) {
-	knownissue.ExpectFailure(t, "hasReset is true, expected the value of host 3", func(t *testing.T) {
-		checkValueAfterReset(t, true, true)
-	})
+	checkValueAfterReset(t, true, true)
 }
 
 func checkValueAfterReset(t *testing.T, resetsHandshake, hasEarlierReset bool) {

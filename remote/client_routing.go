@@ -24,6 +24,7 @@ type endpoint struct {
 	// A dial waits for dialBackoff beyond that, which grows with the connections that have failed since a success.
 	dialBackoff  time.Duration
 	failureCount int
+	failedAt     time.Time
 	// dialErr is the error of the latest dial or handshake. While it is set, the host receives only probes.
 	dialErr error
 	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.

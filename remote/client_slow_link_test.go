@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -162,13 +161,11 @@ func TestLargeReplyAtOneMegabitHasOneAttempt(t *testing.T) {
 		reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: make([]byte, 1<<20)}}
 		_, _ = conn.Write(appendReply(nil, &reply))
 	})
-	knownissue.ExpectFailure(t, "attempts, expected 1", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
-			limitBandwidth(client, 1e6/8)
-			if count := client.Do(t.Context(), mockRead).AttemptCount; count != 1 {
-				t.Errorf("the read has taken %d attempts, expected 1", count)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
+		limitBandwidth(client, 1e6/8)
+		if count := client.Do(t.Context(), mockRead).AttemptCount; count != 1 {
+			t.Errorf("the read has taken %d attempts, expected 1", count)
+		}
 	})
 }

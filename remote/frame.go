@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 )
 
 const (
@@ -52,6 +53,22 @@ type frameReader struct {
 	input *bufio.Reader
 	// onProgress, if set, is called after each chunk of a frame but the last.
 	onProgress func()
+	// isInLargeFrame, if set, points to whether the reader waits for the rest of a frame of several chunks.
+	isInLargeFrame *bool
+}
+
+// observedConn calls onInput after each read that has returned data.
+type observedConn struct {
+	net.Conn
+	onInput func()
+}
+
+func (c observedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		c.onInput()
+	}
+	return count, err
 }
 
 func newFrameReader(input io.Reader) frameReader {
@@ -97,6 +114,10 @@ func (r frameReader) readBytes(size int) ([]byte, error) {
 
 // readChunks allocates in proportion to the bytes that have arrived, because size is only the sender's claim.
 func (r frameReader) readChunks(size int) (data []byte, err error) {
+	if r.isInLargeFrame != nil && size > chunkBytes {
+		*r.isInLargeFrame = true
+		defer func() { *r.isInLargeFrame = false }()
+	}
 	for start := 0; start < size && err == nil; start = len(data) {
 		if start > 0 && r.onProgress != nil {
 			r.onProgress()

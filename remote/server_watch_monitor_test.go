@@ -15,17 +15,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
-// observedConn calls onInput after each read.
-type observedConn struct {
-	net.Conn
-	onInput func()
-}
-
-func (c observedConn) Read(buffer []byte) (int, error) {
-	defer c.onInput()
-	return c.Conn.Read(buffer)
-}
-
 func TestHeartbeatsOfIdleConnectionsAreFewAndSpread(t *testing.T) {
 	const clientCount, duration = 3 * maxBurstConnections, 6 * time.Second
 	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{}, func(t *testing.T, c *watchCluster) {
