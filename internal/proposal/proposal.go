@@ -166,7 +166,7 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 		reason = t.raft.CheckSpace(call.EntryKind, size)
 	}
 	if reason == wire.RejectionNone && call.Fence == 0 {
-		reason = t.raft.CheckHeadroom(call.EntryKind)
+		reason = t.raft.CheckHeadroom(call.EntryKind, hasHighPriority(call))
 	}
 	// Every check precedes BeginAttempt, after which a timeout or a cancellation must report Unknown.
 	if reason == wire.RejectionNone && call.EntryKind == wire.EntryMembership {
@@ -293,7 +293,7 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 				reason = r.CheckSpace(entry.Kind, entry.Size())
 			}
 			if reason == wire.RejectionNone {
-				reason = r.CheckHeadroom(entry.Kind)
+				reason = r.CheckHeadroom(entry.Kind, false)
 			}
 			if reason == wire.RejectionNone {
 				reason = r.Propose(entry, from)

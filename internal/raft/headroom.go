@@ -15,6 +15,8 @@ const (
 	// A state machine is saturated if the entries of this fraction of an election timeout wait for it. That is a quarter
 	// of the queue that admission aims for.
 	saturationDivisor = 64
+	// highPriorityLeadDivisor gives the part of the election timeout by which entries of a high priority may exceed the limit.
+	highPriorityLeadDivisor = 16
 )
 
 // headroom limits a leader's rate of commands for the sake of one follower.
@@ -34,11 +36,16 @@ type headroom struct {
 	shrunkAt, retryAt time.Duration
 }
 
-// CheckHeadroom returns RejectionOverloaded if an entry of kind must give way to a follower that is catching up.
-func (r *Replica) CheckHeadroom(kind wire.EntryKind) wire.RejectionReason {
+// CheckHeadroom returns RejectionOverloaded if an entry of kind must give way to a follower that is catching up. One with
+// isHighPriority may be ahead of the limit, and ordinary entries make up for it.
+func (r *Replica) CheckHeadroom(kind wire.EntryKind, isHighPriority bool) wire.RejectionReason {
 	h := &r.leadership.headroom
+	elapsed := r.environment.Now - h.startedAt
+	if isHighPriority {
+		elapsed += r.environment.ElectionTimeout / highPriorityLeadDivisor
+	}
 	if h.follower == nil || kind == wire.EntryMembership || kind == wire.EntryNoop ||
-		float64(r.log.last-h.startIndex) <= h.entriesPerSecond*(r.environment.Now-h.startedAt).Seconds() {
+		float64(r.log.last-h.startIndex) <= h.entriesPerSecond*elapsed.Seconds() {
 		return wire.RejectionNone
 	}
 	return wire.RejectionOverloaded
