@@ -34,7 +34,7 @@ func (g *groupState) deleteStoredKeys() error {
 		return err
 	}
 	d := g.database
-	if !d.flusher.hasSpaceForFlush() && g.writtenPosition <= d.flusher.estimateFlushedPosition() {
+	if g.mustAvoidFlush() {
 		return g.runExcision(func(span pebble.KeyRange) error { return d.pebble.Excise(context.Background(), span) })
 	}
 	if err := g.runChange(func() error {

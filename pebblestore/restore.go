@@ -39,7 +39,7 @@ func (s *Store) Restore(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if isComplete && s.isSmall() {
+	if isComplete && s.isSmall() && !s.mustAvoidFlush() {
 		return s.commitRestoredBatch(decoder.appliedIndex, nil)
 	}
 	writer, err := s.writeTables(&decoder, s.batch.changes, nil)
@@ -180,6 +180,12 @@ func (g *groupState) estimateStoredBytes() uint64 {
 }
 
 func (g *groupState) isSmall() bool { return g.estimateStoredBytes() <= maxSmallStateBytes }
+
+// mustAvoidFlush reports whether a flush does not fit, and an ingestion of the group's keys would need none.
+func (g *groupState) mustAvoidFlush() bool {
+	flusher := g.database.flusher
+	return !flusher.hasSpaceForFlush() && g.drainBuffer() == nil && g.writtenPosition <= flusher.estimateFlushedPosition()
+}
 
 // discardState frees the space of the state for its replacement, and keeps the label.
 func (s *Store) discardState() error {

@@ -145,6 +145,24 @@ func TestSmallRestoreSucceedsWhileTheReserveCoversTheBatchesOfOtherGroups(t *tes
 
 func TestSmallRestoreSucceedsWithoutAReserve(t *testing.T) { checkSmallRestore(t, 1<<20) }
 
+func TestTinyRestoreAndItsLabelNeedNoFlushThatDoesNotFit(t *testing.T) {
+	snapshot := encodeSnapshotOfValues(t, 3, 10)
+	runInBubble(t, func(t *testing.T) {
+		database := openBesideUnflushedBatches(t, 1<<20, false)
+		restored, staged := database.NewStore(1), database.NewStore(3)
+		require.NoError(t, restored.StoreLabel("label"), restored.Restore(bytes.NewReader(snapshot)))
+		require.NoError(t, staged.StageSnapshot(1, 0, bytes.NewReader(snapshot)), staged.StoreLabel("label"), staged.CommitStaged(1))
+		for _, store := range []*pebblestore.Store{restored, staged} {
+			if index, err := store.SyncState(); index != 3 || err != nil {
+				t.Errorf("SyncState returned %d with error %v, expected 3", index, err)
+			}
+		}
+		if flushCount := database.GetMetrics().Flush.Count; flushCount > 0 {
+			t.Errorf("the database has flushed %d times, expected never", flushCount)
+		}
+	})
+}
+
 func checkSmallRestore(t *testing.T, initialBytes int64) {
 	const keyCount, valueBytes = 16, 64 << 10
 	small, large := encodeSnapshotOfValues(t, keyCount, valueBytes), encodeSnapshotOfValues(t, 7*keyCount, valueBytes)

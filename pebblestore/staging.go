@@ -192,7 +192,7 @@ func (g *groupState) hasLargeStagedSnapshot() bool {
 
 func (s *Store) switchToSnapshot(snapshot stagedSnapshot, encodedID []byte) (err error) {
 	paths := snapshot.listPaths()
-	if snapshot.isSmall() && s.isSmall() {
+	if snapshot.isSmall() && s.isSmall() && !s.mustAvoidFlush() {
 		if err := errors.Join(s.startClearingBatch(), s.database.readTable(paths[0], s.addToBatch)); err != nil {
 			return err
 		}

@@ -200,7 +200,7 @@ func (s *Store) StoreLabel(label string) error {
 	if err := s.drainBuffer(); err != nil {
 		return err
 	}
-	if (s.isFreshlyIngested || s.hasLargeStagedSnapshot()) && s.ingestLabel(label) == nil { // a batch may still use the reserve
+	if (s.isFreshlyIngested || s.hasLargeStagedSnapshot() || s.mustAvoidFlush()) && s.ingestLabel(label) == nil { // a batch may still use the reserve
 		return nil
 	}
 	err := s.database.runWrite(func() error {
