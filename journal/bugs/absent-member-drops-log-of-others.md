@@ -9,7 +9,6 @@
   waits only for those.
 - **Rejected:** Never extending. The absent member would then hold twice its limit, in entries that it cannot use.
 - **Cost:** That range stays on disk until they have passed it, or until the log has grown by the limit again. Not if space is scarce.
-- **Limit:** A follower knows only the lowest progress of all members, so it keeps the range only for its readers. If it becomes the leader
-  before the second member has caught up, that member needs a snapshot, as before. This is open, and no fix was tried: followers would need
-  each member's progress, which changes the protocol. `TestLaggingMemberNeedsNoSnapshotFromANewLeaderWhileAnotherIsDown` is expected to fail.
+- **Followers** at first knew only the lowest progress of all members, so a new leader had dropped the range. The leader's notice now
+  [lists the lagging members](../compaction-index.md) (`TestLaggingMemberNeedsNoSnapshotFromANewLeaderWhileAnotherIsDown`).
 - **Tests:** `TestLaggingReaderKeepsItsLogWhileAMemberIsDown`, `TestLaggingMemberNeedsNoSnapshotWhileAnotherIsDown`.

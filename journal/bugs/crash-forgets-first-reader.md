@@ -13,5 +13,6 @@
 Only housekeeping noticed a reader, so a crash before that still forgot it. A reader's first lookup now stores and announces it.
 `TestFirstReaderSurvivesACrashBeforeHousekeeping` fails without that.
 
-**Open:** a crash before that write is synced. Making the reader wait for it would block the change stream on a stalled or failed disk, where it
-works now. `TestFirstReaderSurvivesACrashBeforeTheNextSync` is expected to fail.
+**A crash before that write is synced.** Making the reader wait for it would block the change stream on a stalled or failed disk, where it
+works now. Instead, [a replica that is about to compact asks its group](../compaction-index.md) (`TestFirstReaderSurvivesACrashBeforeTheNextSync`).
+A group's only replica has nobody to ask, and still forgets that reader.

@@ -6,7 +6,7 @@ every retry.
 **Cause.** Since 80e2641 `Restore` required free space for a flush of the whole log, although the reserve exists for that flush.
 
 **Fix.** The files that the reserve holds count toward the part of the log that precedes the restore. The restore's own batches still need
-free space. `TestSmallRestoreSucceedsWhileTheReserveCoversTheLogOfOtherGroups` shows both.
+free space. `TestSmallRestoreSucceedsWhileTheReserveCoversTheBatchesOfOtherGroups` shows both.
 
 **Cost.** A flush during a restore can use the reserve, as one during commands can. Any part of the log that exceeds the reserve still needs
 free space.

@@ -6,5 +6,6 @@
 - **Fix.** A truncation subtracts the entries that it drops from memory, and no mark names an uncommitted entry in memory.
 - **Cost.** Those entries no longer count toward the next snapshot either.
 - **Test.** `TestRetentionDoesNotCountTruncatedEntries`.
-- **Open.** The loop does not know the sizes of entries that are only on disk, so those still count. Estimating them could lower the count below
-  that of the last snapshot. `TestRetentionDoesNotCountEntriesThatAreTruncatedAfterARestart` is expected to fail.
+- **Entries that are only on disk** have no known sizes in the loop. Estimating them could lower the count below
+  that of the last snapshot. So [each mark has a term](../compaction-index.md), which shows that its span was overwritten
+  (`TestRetentionDoesNotCountEntriesThatAreTruncatedAfterARestart`).

@@ -10,8 +10,6 @@ Models that tested the clients found the first two cases. [The design](../change
 
 **Cost.** A few bytes for each snapshot, and one or two for each duplicate in the log.
 
-**What remains.** Without a database, the index of the last command is not stored. So a replica that restarts while its group stays idle
-lets the log expire up to its snapshot. Expected to fail: `TestReaderOfAnIdleGroupResumesAfterARestart`.
-
-A leader's snapshot does not say which session commands before it were duplicates, so a replica that restores one cannot yield them.
-Expected to fail: `TestRetainedSessionCommandsAreReadableAfterARebuild`.
+**Two further causes** were [fixed later](../compaction-index.md): a snapshot without a database did not store the index of its last command
+(`TestReaderOfAnIdleGroupResumesAfterARestart`), and a rebuild dropped the log and the records of duplicates
+(`TestRetainedSessionCommandsAreReadableAfterARebuild`).
