@@ -79,3 +79,12 @@ replicas that had not applied their logs yet, which the checker reports under P2
 - The first collapse looked like a stalled disk. The disks were at under half their limits, and the same load passed with queued handshakes, shorter penalties and three other machines.
 - The harness refused to write a summary of over 50 KB, which lost five machines' figures of one run. It now writes it whole.
 - The heap grew by 110 MB under the cell's requests. That was mostly the bounded history of events, and not the pools of calls.
+
+# The second run
+
+## The question
+
+Since the first run, `pebblestore` merges batches and caches values, a flooded host limits its windows, idle watchers get fewer heartbeats,
+and the tool no longer renews all leases at once. One machine cannot show whether that raises the share of the load that nine 8-core hosts
+carry, or protects renewals from a flood over a real network. The first run's comparison with etcd/raft also had an unexplained outlier.
+The cluster is the same: nine hosts and six machines for the load.
