@@ -33,8 +33,16 @@ tests ran on the same cores. An index of the catalog's recent changes, and rarer
 
 The status of a rejoining replica without a leader used to advise `adopt` or a recovery after 3 ET. A host that is short of CPU time now says that instead.
 
+## The barriers of `WaitReady`
+
+`WaitReady` began the read barriers of all groups at once. With 100,000 groups on three hosts, the active groups then waited for up to 2.07 s, and
+87,608 of their calls were refused, because the barriers had used up `MaxPendingBytes`. With at most 512 barriers in progress, the longest wait is
+0.13 s and none is refused. `WaitReady` takes 4.2 s instead of 2 to 2.7. Each figure is one run on four busy cores.
+
+`CheckSafeToStop` still asks about all groups at once: spread over seconds, its answers would no longer describe one moment.
+
 ## Not done
 
 A leader that has lost its supporting majority wakes at once, because it must resign in time. So a host that is cut off still does work for all
-its groups in one tick. The agent's review and `WaitReady` are only rarer, not incremental. The planner still makes a whole plan for each batch of
-new groups, so the creation of 30,000 managed groups takes 33 s, as before.
+its groups in one tick. The agent's review and `WaitReady` are only rarer, not incremental. The review takes 4% of a host's CPU time while
+100,000 groups form.

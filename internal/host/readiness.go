@@ -77,7 +77,8 @@ func (h *Host) checkGroupsRunning() (err error) {
 // checkGroupsReady returns an error if a running group is not ready. From contactDeadline on, it leaves out the groups
 // that do not list this host.
 func (h *Host) checkGroupsReady(ctx context.Context, barriers readinessBarriers, contactDeadline time.Time) error {
-	unready := barriers.filterUnready(ctx, h.listCheckedGroups())
+	window := &callWindow{slotTimeout: barrierSlotTimeout.ToDuration(h.config.ElectionTimeout)}
+	unready := barriers.filterUnready(ctx, h.listCheckedGroups(), window)
 	if len(unready) > 0 && !time.Now().Before(contactDeadline) {
 		h.Agent.Use(func(agent *catalog.Agent) {
 			unready = slices.DeleteFunc(unready, func(replica *Replica) bool { return agent.IsWaitingToJoin(replica.Handle.ID) })
@@ -117,7 +118,7 @@ type readinessBarriers map[*Replica]pendingCall
 
 // filterUnready returns the groups that are not caught-up voters or non-voters, those without a barrier first. It waits
 // for the barriers only if every group has one, so that a slow barrier does not delay the start of the others.
-func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []*Replica) (unready []*Replica) {
+func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []*Replica, window *callWindow) (unready []*Replica) {
 	var started []pendingCall
 	for _, replica := range replicas {
 		barrier, isStarted := barriers[replica]
@@ -126,7 +127,7 @@ func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []
 		case isStarted:
 			started = append(started, barrier)
 		case replica.hasFinalRole(view) && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:
-			barriers[replica] = replica.beginCall(request.KindRead, 0)
+			barriers[replica] = window.beginCall(ctx, func() pendingCall { return replica.beginCall(request.KindRead, 0) })
 			started = append(started, barriers[replica])
 		default:
 			unready = append(unready, replica)

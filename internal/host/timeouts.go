@@ -11,6 +11,8 @@ const (
 	// leaderContactTimeout is the time within which a leader reaches a member that it has just added. The catalog hears
 	// of that later, so its record alone does not show that a group does not list this host.
 	leaderContactTimeout = timing.ET
+	// barrierSlotTimeout is the time for which a barrier of WaitReady keeps a further one from beginning.
+	barrierSlotTimeout = timing.ET / 8
 	// finalSnapshotTimeout bounds the wait for a snapshot when a replica stops. The log is complete without it.
 	finalSnapshotTimeout = timing.ET / 2
 	// pendingCallsTimeout is the time within which every call ends by itself.
