@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestRetainedLogStaysWithinItsLimitAcrossRestarts(t *testing.T) {
@@ -107,6 +108,26 @@ func TestFirstReaderSurvivesACrashBeforeTheNextSync(t *testing.T) {
 		time.Sleep(electionTimeout)
 		c.StallDisk(3)
 		c.expectRetentionAfterCrash(position, 10*time.Millisecond)
+	})
+}
+
+// The first ReadEntries does not wait for the sync that records it, and no other replica can supply that record.
+func TestFirstReaderOfASoleReplicaSurvivesACrashBeforeTheNextSync(t *testing.T) {
+	knownissue.ExpectFailure(t, "ErrCompacted within the retention", func(t *testing.T) {
+		runCluster(t, options{hostCount: 1, configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
+			position := c.commitAndGetPosition()
+			time.Sleep(electionTimeout)
+			c.StallDisk(1)
+			repair := time.AfterFunc(electionTimeout/2, func() { c.RepairDisk(1) })
+			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+			repair.Stop()
+			c.CrashHost(1)
+			c.RepairDisk(1)
+			c.StartHost(1)
+			c.WaitForReplicas(1)
+			c.compactLog(100)
+			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
+		})
 	})
 }
 
