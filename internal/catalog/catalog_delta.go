@@ -97,7 +97,8 @@ func (a *Agent) storeCatalogDelta(n *catalogDelta) {
 	if n.Epoch != 0 && n.Epoch <= a.stored.Epoch {
 		return
 	}
-	concernsHost := n.HasNewLeaderZones || slices.ContainsFunc(n.Hosts, func(record catalogstate.HostRecord) bool { return record.ID == a.self })
+	concernsHost := n.HasNewLeaderZones ||
+		slices.ContainsFunc(n.Hosts, func(record catalogstate.HostRecord) bool { return record.ID == a.self })
 	for id := range n.DestroyedGroups {
 		concernsHost = concernsHost || a.replicas.byID[id] != nil
 	}

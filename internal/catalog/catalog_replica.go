@@ -61,7 +61,9 @@ func (a *Agent) reconcileCatalogReplica(contact loop.ContactKind) {
 
 // buildCatalogRecord returns what this host knows of the catalog, as the record of a group that the cluster places.
 func (a *Agent) buildCatalogRecord() *catalogstate.GroupRecord {
-	record := &catalogstate.GroupRecord{Members: a.stored.Catalog, GroupPlacement: catalogstate.GroupPlacement{Departed: []wire.HostID{a.self}}}
+	record := &catalogstate.GroupRecord{
+		Members: a.stored.Catalog, GroupPlacement: catalogstate.GroupPlacement{Departed: []wire.HostID{a.self}},
+	}
 	if latest := a.server.summary.Latest; latest != nil && a.isCatalogLogObsolete(latest.Lineage) {
 		record.DestroyedLineages = []uint64{latest.Lineage}
 	}

@@ -36,7 +36,9 @@ func listGroupsOf(records []*catalogstate.GroupRecord, hosts ...wire.HostID) []*
 
 // checkDecommission returns why check.host cannot leave, or nil. leaving lists that host and those that leave before it,
 // and received has their groups. isProbing says that the result may still change.
-func (a *Agent) checkDecommission(check *decommissionCheck, received *catalogstate.Answer, leaving []wire.HostID) (isProbing bool, obstacle error) {
+func (a *Agent) checkDecommission(
+	check *decommissionCheck, received *catalogstate.Answer, leaving []wire.HostID,
+) (isProbing bool, obstacle error) {
 	groups := listGroupsOf(received.Groups, leaving...)
 	view := catalogstate.BuildView(received.Hosts, groups)
 	var successor wire.HostID // a host that can keep the catalog

@@ -25,7 +25,9 @@ func (a *Agent) Describe() Description {
 		if record, exists := a.client.hosts[host]; exists {
 			d.Hosts = append(d.Hosts, record)
 		} else if peer := peers[host]; peer.State != "" {
-			d.Hosts = append(d.Hosts, catalogstate.HostRecord{ID: host, State: peer.State, HostSettings: catalogstate.HostSettings{Address: peer.Registered}})
+			d.Hosts = append(d.Hosts, catalogstate.HostRecord{
+				ID: host, State: peer.State, HostSettings: catalogstate.HostSettings{Address: peer.Registered},
+			})
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.replicas.byID)) {

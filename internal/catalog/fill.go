@@ -16,7 +16,8 @@ import (
 func (a *Agent) mayJoinCatalog() bool {
 	c := &a.client
 	own := c.hosts[a.self]
-	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 || own.State == catalogstate.HostLost || own.IsDecommissioned
+	return !c.isCollectingHostReports || c.hasRestoredGroups || a.stored.IsFromFormat1 ||
+		own.State == catalogstate.HostLost || own.IsDecommissioned
 }
 
 // listRestoredReports returns the next part of identity.Content.RestoredGroups that the fill may lack.

@@ -73,7 +73,9 @@ func (a *Agent) InitCluster() *Call {
 			isSearched := coordinator == a.self || a.searchAddressBook(&search) // the coordinator searches later
 			isComplete := a.surveyContacts(&contacts) && isSearched
 			call.Err = errors.New("waiting for contact from an existing cluster")
-			status = &initStatus{Reason: status.Reason, InitializedHosts: catalogstate.SortHosts(append(a.listInitializedAnswers(&contacts), search.found...))}
+			status = &initStatus{
+				Reason: status.Reason, InitializedHosts: catalogstate.SortHosts(append(a.listInitializedAnswers(&contacts), search.found...)),
+			}
 			if !isComplete && len(status.InitializedHosts) == 0 {
 				return
 			}

@@ -83,7 +83,9 @@ func (a *Agent) advanceSearch(s *dataSearch) (isComplete bool) {
 	for s.ranges = nil; len(pending) > 0; pending = pending[1:] {
 		r := pending[0]
 		c, rest := a.getContact(r.hosts[0]), r.hosts[1:]
-		a.advanceSurvey(&r.survey, r.hosts[:1], surveyRequest{Search: &searchRequest{ID: r.id, Hosts: catalogstate.NewHostSet(slices.Clone(rest))}})
+		a.advanceSurvey(&r.survey, r.hosts[:1], surveyRequest{
+			Search: &searchRequest{ID: r.id, Hosts: catalogstate.NewHostSet(slices.Clone(rest))},
+		})
 		answer := c.searches[r.id]
 		heardAt := max(r.survey.startedAt, answer.receivedAt)
 		switch {

@@ -91,7 +91,9 @@ func (a *Agent) advanceInventory(c *inventory) (answers map[wire.HostID]*invento
 			silent = append(silent, host)
 		}
 	}
-	a.advanceSurvey(&c.survey, pending, surveyRequest{Inventory: &inventoryRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild}})
+	a.advanceSurvey(&c.survey, pending, surveyRequest{
+		Inventory: &inventoryRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild},
+	})
 	if len(silent) > 0 {
 		err = fmt.Errorf("hosts %v do not answer", silent)
 	}

@@ -42,7 +42,9 @@ func (l *listing) restrictQuery(q *catalogstate.Query) {
 }
 
 // completeAnswer adds the unchanged records to the answer to q. hosts already includes those of received.
-func (l *listing) completeAnswer(now time.Duration, q *catalogstate.Query, received *catalogstate.Answer, hosts map[wire.HostID]catalogstate.HostRecord) {
+func (l *listing) completeAnswer(
+	now time.Duration, q *catalogstate.Query, received *catalogstate.Answer, hosts map[wire.HostID]catalogstate.HostRecord,
+) {
 	if q.AllGroups {
 		isChanged := func(record *catalogstate.GroupRecord) bool {
 			return catalogstate.FindGroup(received.Groups, record.ID) != nil

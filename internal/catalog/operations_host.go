@@ -30,7 +30,8 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	var probe lossProbe
 	var declared catalogstate.HostRecord // the record for which the latest action was built
 	var emptiness survey
-	return a.startCall(&Call{query: catalogstate.Query{Hosts: []wire.HostID{host}}, isLossDeclaration: true, handleAnswer: func(call *Call, _ *catalogstate.Answer) {
+	query := catalogstate.Query{Hosts: []wire.HostID{host}}
+	return a.startCall(&Call{query: query, isLossDeclaration: true, handleAnswer: func(call *Call, _ *catalogstate.Answer) {
 		record, exists := a.client.hosts[host]
 		if !exists && a.client.isCollectingHostReports && a.client.registeredRevision == 0 && !a.stored.IsNew {
 			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout) // this host's registration may name host

@@ -71,7 +71,8 @@ func (a *Agent) ConfirmRepair() *Call {
 
 // RecommissionHost begins a call that lets the planner use a leaving or vacated host again.
 func (a *Agent) RecommissionHost(host wire.HostID) *Call {
-	return a.startCall(&Call{query: catalogstate.Query{Hosts: []wire.HostID{host}}, handleAnswer: func(call *Call, received *catalogstate.Answer) {
+	query := catalogstate.Query{Hosts: []wire.HostID{host}}
+	return a.startCall(&Call{query: query, handleAnswer: func(call *Call, received *catalogstate.Answer) {
 		switch record, exists := a.client.hosts[host]; {
 		case !exists:
 			call.finish(fmt.Errorf("%w: the catalog has no host %d", request.ErrInvalidChange, host))

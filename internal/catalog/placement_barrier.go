@@ -95,7 +95,9 @@ func (a *Agent) answerPinQueries() {
 		isDone := read.call.IsDone()
 		if isDone && read.call.GetResult().Err == nil {
 			membership := read.group.GetView().Membership
-			answer := &pinAnswer{ID: read.queryID, Lineage: membership.Lineage, PinnedAt: membership.PinnedAt, NonVoterAddedAt: membership.NonVoterAddedAt}
+			answer := &pinAnswer{
+				ID: read.queryID, Lineage: membership.Lineage, PinnedAt: membership.PinnedAt, NonVoterAddedAt: membership.NonVoterAddedAt,
+			}
 			a.send(read.sender, &message{PinAnswer: answer})
 		}
 		return isDone

@@ -15,7 +15,8 @@ const minRedundantVoterCount = 3
 // about to add this host or another one.
 func (a *Agent) IsAwaitedByCatalog() bool {
 	known, record := &a.stored.Catalog, a.client.hosts[a.self]
-	if !catalogstate.NeedsReconstruction(known.Lineage) || len(known.Voters) >= minRedundantVoterCount || slices.Contains(known.Voters, a.self) {
+	if !catalogstate.NeedsReconstruction(known.Lineage) || len(known.Voters) >= minRedundantVoterCount ||
+		slices.Contains(known.Voters, a.self) {
 		return false
 	}
 	isVoter := func(r *replica) bool { return r.summary.IsCommittedVoter && !r.summary.IsRemoved }

@@ -161,7 +161,8 @@ func (a *Agent) isProgramStarting() bool {
 // isCatalogComplete reports whether the catalog has heard from every running host. A new one may not know those of
 // its predecessor, whose leader makes contact twice in each election timeout.
 func (a *Agent) isCatalogComplete() bool {
-	return !catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) || a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isCollectingHostReports
+	return !catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) ||
+		a.isDue(a.startedAt+a.config.ElectionTimeout) && !a.client.isCollectingHostReports
 }
 
 // absentRecord stands for the record of a group that the catalog does not have, or has not sent.
@@ -177,7 +178,8 @@ func (a *Agent) findUnreported(r *replica) *wire.Membership {
 	if isWithheld {
 		membership = nil
 	}
-	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).IsUnused() && catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
+	if (r.summary.IsTombstone || isWithheld) && cmp.Or(r.record, &absentRecord).IsUnused() &&
+		catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
 		membership = tombstoneMembership
 	}
 	if a.client.version == 0 || membership == nil || membership == r.reported {

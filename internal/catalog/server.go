@@ -38,5 +38,7 @@ func (a *Agent) listCatalogHosts() []wire.HostID {
 
 // getVersioning finalizes at least protocol version 5, because this build speaks no earlier one.
 func (a *Agent) getVersioning() catalogstate.Versioning {
-	return catalogstate.Versioning{Rules: catalogstate.CurrentRules, FinalizedVersion: max(catalogstate.Protocol5Rules, a.registry.GetMinProtocolVersion())}
+	return catalogstate.Versioning{
+		Rules: catalogstate.CurrentRules, FinalizedVersion: max(catalogstate.Protocol5Rules, a.registry.GetMinProtocolVersion()),
+	}
 }

@@ -63,8 +63,10 @@ func searchGroup(records []*GroupRecord, id wire.GroupID) (index int, exists boo
 func (s *State) AnswerQuery(host wire.HostID, q *Query) *Answer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	a := &Answer{Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports, MinProtocolVersion: s.MinProtocolVersion}
-	a.LeaderZonesEpoch = s.LeaderZonesEpoch
+	a := &Answer{
+		Version: s.Version, Epoch: s.Epoch, IsCollectingHostReports: s.IsCollectingHostReports,
+		MinProtocolVersion: s.MinProtocolVersion, LeaderZonesEpoch: s.LeaderZonesEpoch,
+	}
 	addGroups := func(ids iter.Seq[wire.GroupID], since uint64) {
 		for id := range ids {
 			if record := s.findRecord(id, since+1); record != nil {

@@ -31,7 +31,9 @@ func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omis
 func (c *Content) storeOmissions(omissions storage.Omissions) {
 	c.HasUnlistedGroups = omissions.IsIncomplete
 	for _, id := range omissions.Groups {
-		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true})
+		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{
+			Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true,
+		})
 	}
 }
 
