@@ -119,5 +119,5 @@ A ceiling never holds a host below 1.25 times its earlier rate, so slower links 
 
 - A leader appends forwarded calls in the order of their arrival. Their priorities act on their origin alone, whose window keeps
   the leader's queues short.
-- The intake limit distinguishes groups and priorities, but not callers. While it refuses a group, it refuses all its normal callers.
+- The intake limit distinguishes a group's callers only while that group has a limit of its own too.
 - Read barriers share the loop's backlog fairly, but only `MaxPendingBytes` limits them.

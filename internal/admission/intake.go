@@ -94,12 +94,14 @@ func (h *HostQuota) setIntakeLimit(limitBytes int) {
 	}
 }
 
-// checkIntake reports whether a group that holds ownBytes of the intake may add a proposal of size.
-func (h *HostQuota) checkIntake(limitBytes int, priority request.Priority, ownBytes, size int) bool {
+// checkIntake reports whether a group that holds ownBytes of the intake may add a proposal of size. isSmallCaller says
+// that the proposal's caller holds little of that.
+func (h *HostQuota) checkIntake(limitBytes int, priority request.Priority, ownBytes, size int, isSmallCaller bool) bool {
 	totalBytes, peak := int(h.usage.intakeBytes[priority].Load()), &h.refusedBytes[priority]
 	// After the limit has fallen, there is no free room until the large groups have drained.
 	peakBytes := int(peak.Load())
-	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < max(limitBytes, peakBytes)+limitBytes/4
+	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < max(limitBytes, peakBytes)+limitBytes/4 ||
+		isSmallCaller && totalBytes < limitBytes+limitBytes/4
 	if isSmall || isWithinShare(limitBytes, max(int(h.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
 		return true
 	}

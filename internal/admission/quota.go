@@ -125,14 +125,15 @@ func (q *GroupQuota) RefuseEarly(priority request.Priority, caller request.Calle
 
 // checkLimits returns the limits that are in force for a proposal, and whether they all have room for it.
 func (q *GroupQuota) checkLimits(priority request.Priority, caller request.CallerID, size int) (charges uint8, hasRoom bool) {
-	hasRoom = true
+	hasRoom, isSmallCaller := true, false
 	if limit := int(q.limitBytes.Load()); limit != 0 {
-		charges, hasRoom = chargeGroupLimit, q.shares.Load().hasRoom(limit, priority, caller, size)
+		charges = chargeGroupLimit
+		hasRoom, isSmallCaller = q.shares.Load().checkShare(limit, priority, caller, size)
 	}
 	host := q.Host
 	if limit := int(host.intakeLimitBytes.Load()); limit != 0 {
 		charges |= chargeIntakeLimit
-		hasRoom = hasRoom && host.checkIntake(limit, priority, int(q.usage.intakeBytes[priority].Load()), size)
+		hasRoom = hasRoom && host.checkIntake(limit, priority, int(q.usage.intakeBytes[priority].Load()), size, isSmallCaller)
 	}
 	return charges, hasRoom
 }

@@ -30,8 +30,9 @@ type callerShares struct {
 	}
 }
 
-// hasRoom reports whether caller may add a proposal of size. Each priority has a limit of its own.
-func (s *callerShares) hasRoom(limitBytes int, priority request.Priority, caller request.CallerID, size int) bool {
+// checkShare reports whether caller may add a proposal of size, and whether it holds only a small part of the group's. Each
+// priority has a limit of its own.
+func (s *callerShares) checkShare(limitBytes int, priority request.Priority, caller request.CallerID, size int) (hasRoom, isSmall bool) {
 	if priority.IsHigh() {
 		limitBytes = max(limitBytes, unqueuedBytes)
 	}
@@ -42,7 +43,7 @@ func (s *callerShares) hasRoom(limitBytes int, priority request.Priority, caller
 	if ownBytes == 0 {
 		callerCount++
 	}
-	return isWithinShare(limitBytes, callerCount, level.totalBytes, ownBytes, size)
+	return isWithinShare(limitBytes, callerCount, level.totalBytes, ownBytes, size), ownBytes+size <= level.totalBytes/4
 }
 
 func (s *callerShares) addBytes(priority request.Priority, caller request.CallerID, size int) {

@@ -101,3 +101,22 @@ func TestEveryLimitReservesRoomForHighPriorities(t *testing.T) {
 		}
 	}
 }
+
+func TestIntakeLimitRefusesTheLargestCallerOfAGroupFirst(t *testing.T) {
+	const limitBytes = 1 << 20
+	host := &HostQuota{LimitBytes: 256 << 20}
+	host.GroupCount.Store(300)
+	flooded, other := GroupQuota{Host: host}, GroupQuota{Host: host}
+	flooded.SetLimit(4 * limitBytes)
+	host.setIntakeLimit(limitBytes)
+	fillQuota(&flooded, &request.Request{Caller: 1})
+	if count := len(fillQuota(&flooded, &request.Request{Caller: 2})); count < 100 {
+		t.Errorf("a second caller was refused after %d calls, expected at least 100", count)
+	}
+	for caller := range request.CallerID(1000) {
+		fillQuota(&flooded, &request.Request{Caller: caller})
+	}
+	if count := len(fillQuota(&other, &request.Request{})); count < 100 || host.Bytes.Load() > 3*limitBytes/2 {
+		t.Errorf("another group was refused after %d calls, at %d bytes; expected at least 100, within 1.5 times %d", count, host.Bytes.Load(), limitBytes)
+	}
+}
