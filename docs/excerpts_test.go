@@ -113,7 +113,7 @@ func _() error {
 
 // security.md
 func _(config *termraft.Config) (err error) {
-	config.TLS, err = certs.LoadTLSConfig(certs.LocateFiles("pki", "host-1"))
+	config.TLS, err = certs.LoadTLSConfig(certs.LocateFiles("pki", certs.FormatHostName(uint64(config.HostID))))
 	return err
 }
 

@@ -17,6 +17,7 @@ func TestInitWaitsForStartingHostsAndRunsOnce(t *testing.T) {
 	c.startHost(1)
 	c.processes[1].waitForOutput("termraft init")
 	c.runCommand(3, "not initialized", "status", 1)
+	c.runCommand(3, "(not_initialized)", "status", 1)
 	c.runCommand(3, "nothing was changed: no host of --address has joined", "groups create 99 --voters 1 --timeout 1s", 1)
 	c.runCommand(3, "waiting for hosts", "init --timeout 3s", 1)
 	// The interrupted call may still take effect for one election timeout, and the next one would then be refused.

@@ -162,8 +162,8 @@ func printProblems(output *strings.Builder, statuses []*admin.Status, severity a
 		}
 	}
 	for _, problem := range problems {
-		fmt.Fprintf(output, "%s %s\n%s  %s\n\n", strings.ToUpper(string(severity)), sanitizeText(problem.Summary),
-			linesBySummary[problem.Summary], sanitizeText(problem.Advice))
+		fmt.Fprintf(output, "%s %s (%s)\n%s  %s\n\n", strings.ToUpper(string(severity)), sanitizeText(problem.Summary),
+			sanitizeText(string(problem.Kind)), linesBySummary[problem.Summary], sanitizeText(problem.Advice))
 	}
 }
 
