@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,8 @@ type groupState struct {
 	// isFreshlyIngested says that no batch has followed the last ingestion of a state.
 	isFreshlyIngested bool
 
+	// readMutex is held by each read that may run beside the store's goroutine, until it has its value or its iterator.
+	readMutex  sync.RWMutex
 	cacheEpoch atomic.Uint64
 	// changeCount is odd from before a change of the database until the cache has it too. Reads bypass the cache meanwhile.
 	changeCount atomic.Uint64

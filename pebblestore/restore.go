@@ -166,6 +166,9 @@ func (g *groupState) runExcision(excise func(pebble.KeyRange) error) (err error)
 		}
 	}
 	g.database.flusher.measureFreeBytes() // an excision starts the compactions of blob files
+	// Pebble removes the old keys before it publishes the sequence number of the ingested ones, so a read would find neither.
+	g.readMutex.Lock()
+	defer g.readMutex.Unlock()
 	failure := g.runChange(func() error {
 		g.invalidateCache()
 		err = excise(pebble.KeyRange{Start: g.keys.index, End: g.keys.end})

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -21,8 +20,7 @@ type Store struct {
 	// historyTag goes into the markers of the next batches.
 	historyTag string
 
-	// readMutex keeps readers away from a half restored state.
-	readMutex sync.RWMutex
+	// isPartial, which readMutex guards, keeps readers away from a half restored state.
 	isPartial bool
 }
 
