@@ -88,3 +88,45 @@ Since the first run, `pebblestore` merges batches and caches values, a flooded h
 and the tool no longer renews all leases at once. One machine cannot show whether that raises the share of the load that nine 8-core hosts
 carry, or protects renewals from a flood over a real network. The first run's comparison with etcd/raft also had an unexplained outlier.
 The cluster is the same: nine hosts and six machines for the load.
+
+## Results
+
+The same scenarios at b717ee2, one run each. Steal was 1 to 23% in the ramp, and up to 51% in the others.
+
+| Load | Writes: p50, p99 | Reads: p99 | Longest gap | First run: p99 |
+|---|---|---|---|---|
+| 10% | 18, 103 | 75 | 419 | 64 |
+| 20% | 20, 77 | 69 | 382 | 83 |
+| 35% | 27, 116 | 105 | 377 | 1,262 |
+| 50% | 31, 139 | 129 | 366 | 1,442 |
+| 70% | 43, 217 | 179 | 439 | |
+| 100% | 313; 17% never committed | | 2,214 | |
+
+The ramp passed every check, and its watchers had an event after 45 ms at p50 and 252 at p99. At 100% the hosts committed 82,000 writes a second.
+
+| At 15% | Writes: p50, p99 | Reads: p99 | Longest gap | First run: p99 |
+|---|---|---|---|---|
+| Calm | 26, 109 | 103 | 497 | 127 |
+| Churn | 26, **2,245** | 2,933 | 3,852 | 73 |
+| A zone's disks slow | 35, **2,007** | 2,523 | 3,049 | 163 |
+| A zone lost | 26, **918** | 950 | 3,623 | 336 |
+| An empty host: ready after 21 s, with 1.8 GB | 31, 313 | 328 | 1,404 | 99, and 63 s |
+| A tenant offers 400,000/s: renewals | 89, 391 | | 1,588 | 2,114 |
+
+Under the flood 341,000 writes a second committed, against 204,000. Five renewals were refused once and then committed, and no call took over 1.64 s.
+
+**The run with faults was worse than the first, and the cause is not traced.** Seven of its 2 million writes never committed, and one call had no
+answer for 6 s. The load machine that fell behind from second 33 on lost 38% of its CPU time, and four hosts 20 to 36%. The first ten
+seconds again had a gap of 2 s, so the burst of renewals was not its only cause.
+
+**The growth check failed in the last three runs,** by 60 to 120 MB on four or five hosts. Their machines carry no load, so they took the
+first sample about a minute before time 0, while other machines were still storing the objects, workers and sessions. That explains
+some growth, but no profile shows that it explains all.
+
+In the ramp, the `remote` server's workers took 26% of the hosts' CPU time and its readers 8%, the loop 16%, and `Apply` 16% (26% before).
+System calls were 22%. Leaders changed 5,620 times in it without a fault, mostly away from hosts that counted as slow.
+
+## Wrong guesses
+
+- Two runs were lost because each machine computed the start time from its own clock, and one got another value, and so another cluster id.
+  In one of them the checker reported P6: its objects had never been created, and a write to a missing object stores nothing.

@@ -44,3 +44,5 @@ of the [control tree](control-traffic.md). A series of socket counts, with 300 h
 further sockets that began when the hosts were asked to catch up. The tool's own `WaitReady` makes each host open a bulk connection to its
 forwarder, which closes after five idle election timeouts, and the tool waited for only three. Most runs passed because the sample
 before the load fell on the same plateau. The tool now waits for up to seven, with the same limits.
+
+The second run passed, on a machine that was busy with other work: formed in 19 s, with a longest call of 873 ms.
