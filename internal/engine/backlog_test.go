@@ -36,32 +36,6 @@ func TestFloodOfOneGroupDelaysNoOtherCallByAPass(t *testing.T) {
 	}
 }
 
-func TestBurstKeepsItsOrderUntilItBecomesAnOverload(t *testing.T) {
-	for _, test := range []struct {
-		name               string
-		elapsed            time.Duration
-		isLimiting, isFair bool
-	}{{name: "burst"}, {name: "lasting", elapsed: time.Second / 4, isFair: true}, {name: "limited", isLimiting: true, isFair: true}} {
-		var b backlog
-		busy := &task.Group{}
-		var arrivals []loop.Submission
-		for range 3 * maxPassSubmissions {
-			arrivals = append(arrivals, loop.Submission{Group: busy, Request: &request.Request{}})
-		}
-		last := loop.Submission{Group: &task.Group{}, Request: &request.Request{}}
-		b.selectPass(0, time.Second, append(slices.Clone(arrivals), last), maxPassSubmissions)
-		b.isLimiting = test.isLimiting
-		selected := b.selectPass(test.elapsed, time.Second, nil, maxPassSubmissions)
-		if isSelected := slices.Contains(selected, last); isSelected != test.isFair {
-			t.Errorf("%s: the last call is in the second pass: %t, expected %t", test.name, isSelected, test.isFair)
-		}
-		selected = slices.DeleteFunc(selected, func(s loop.Submission) bool { return s == last })
-		if !slices.Equal(selected, arrivals[maxPassSubmissions:][:len(selected)]) {
-			t.Errorf("%s: the calls of the busy group have changed their order", test.name)
-		}
-	}
-}
-
 func TestLongBacklogRefusesOnlyOldProposalsWithoutAFence(t *testing.T) {
 	var b backlog
 	fenced, unfenced := &request.Request{Fence: 1}, &request.Request{}

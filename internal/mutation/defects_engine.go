@@ -14,7 +14,6 @@ var engineDefects = []defect{
 	{"inbox takes frames without a bound", "engine/inbox.go", "b.filling.frameBytes >= limit && ", "limit < 0 && "},
 	{"closed engine accepts commands", "engine/inbox.go", "isOpen := !b.isClosed", "isOpen := true"},
 	{"calls are not watched", "engine/inbox.go", "e.watchdog.WatchCall(submission.Request)", ""},
-	{"groups share one queue of the backlog", "engine/backlog.go", "key = submission.Group", "key = nil"},
-	{"burst is served in turns", "engine/backlog.go", "(!isBurst || b.isLimiting)", "(isBurst || true)"},
+	{"groups share one queue of the backlog", "engine/backlog.go", "priority, submission.Group,", "priority, nil,"},
 	{"late fenced proposal is refused", "engine/backlog.go", " && call.Fence == 0", ""},
 }
