@@ -40,3 +40,24 @@ Three hosts and their load of 20,000 writes a second shared six cores of an idle
 | p99 meanwhile; before the wipe, ms | 111; 13 | 141, 183; 138, 145 | Twice that before the wipe |
 
 The senders were still compacting their fill, at over 85 MiB/s each, which probably explains both the time and the high latency before the wipe.
+
+## The rate of a rebuild
+
+The cell rebuilt 1,667 replicas of 1 MB at an eighth of its disk's bandwidth: 75 ms for each, two at a time. These changes were made together, and
+have no figures of their own.
+
+| Cause | Change |
+|---|---|
+| Any stream above 1 MiB took six of 16 slots, although round trips and syncs take most of its time | A stream takes one slot for each 4 MiB. Files keep the old rule |
+| A view was read in the budget's pieces, down to 64 KiB, and waited behind the syncs of the sender's compactions | It reads 1 MiB at a time, in a budget of its own: one view on a host with under four cores, otherwise two |
+| CPU noise lengthens the log's writes, which shrinks the receiver's pieces to their floor | A restore writes at least 512 KiB. That can add 8 ms to a write of its host's log on a volume of 125 MiB/s |
+| The tables of a label and of a chain each waited for a slot | A last piece of up to 8 KiB takes none |
+| Each restore listed the database's directory twice, which took 12% of the receiver's CPU time | Once, and concurrent callers share a listing. It still takes 7% |
+| The buffers of each new file grew from nothing: 8% | They are pooled |
+
+| Case | Before | After |
+|---|---|---|
+| 1,000 groups of 1 MiB on a busy machine, s (one run each, without the last two changes) | 36 | 17 |
+| 300 groups of 10 MiB on a busy machine, s (one run each) | 71 | 29 |
+| Three six-core hosts with emulated volumes of 250 MiB/s, 800 groups, 824 MiB of the cell's objects, 4,200 writes and 12,600 reads a second: MiB/s | | 124, 184, 175 |
+| Their p99 during that phase of 15 s, and the calm one, in ms | | 76 and 28, 19 and 17, 35 and 38 |

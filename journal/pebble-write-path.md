@@ -27,7 +27,7 @@ comes at least every 5 s.
 | Option | Result |
 |---|---|
 | One Pebble batch for the groups of a round | Not built. 95% of a commit is the insertion of its keys into the memtable's skiplist, and each group would still have its three extra keys |
-| A write-back buffer for each group | Not built. It would remove those keys and most of that skiplist: an estimated 10 of the 35 µs of a 128-byte record. It is the next step for small records |
+| A write-back buffer for each group | [Built later](pebble-write-buffer.md). It would remove those keys and most of that skiplist: an estimated 10 of the 35 µs of a 128-byte record. It is the next step for small records |
 | Memtables of 64 MiB, for 128-byte records | 29.5 µs instead of 34.5, but the fill wrote 4.3 times the state instead of 2.8. One run |
 | Compaction at four sublevels, and a base level of 256 MiB | 36.1 µs instead of 34.5. One run |
 | Format 16, without columnar blocks | 41.2 µs instead of 34.5. One run |
