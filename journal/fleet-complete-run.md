@@ -46,3 +46,8 @@ forwarder, which closes after five idle election timeouts, and the tool waited f
 before the load fell on the same plateau. The tool now waits for up to seven, with the same limits.
 
 The second run passed, on a machine that was busy with other work: formed in 19 s, with a longest call of 873 ms.
+
+## 500 machines instead
+
+No more than 500 machines were available, so the second question stays open for 1,000. `machines-500-rack.json` halves the hosts, groups
+and load, which keeps each machine's share. It asks the same of 1,500 hosts, whose control tree has three levels like that of 3,000.
