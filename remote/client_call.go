@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/access"
 )
 
 // call is a request across its attempts.
@@ -283,8 +284,11 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	message := fmt.Sprintf("remote: group %d: outcome %s after %d attempts",
 		call.request.Group, call.outcome, call.attemptCount)
-	if !call.isFromCaller() {
+	switch {
+	case !call.isFromCaller():
 		message = "register a session"
+	case call.outcome == termraft.NotLeader && errors.Is(call.lastErr, access.ErrForbidden):
+		message = fmt.Sprintf("remote: group %d: forbidden, and not applied", call.request.Group)
 	}
 	if cause != nil {
 		message += ": " + cause.Error()

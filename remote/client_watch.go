@@ -32,8 +32,8 @@ type clientWatch struct {
 // lacks the next event, and waits through outages.
 //
 // It ends only with one error: that of ctx, [ErrClientClosed], [ErrGroupNotFound], access.ErrForbidden, termraft.ErrNotWatchable,
-// termraft.ErrTooLarge, or [ErrApplication] for a state that cannot be listed. [ClientConfig].ObserveAttempt sees
-// the failures that it waits through. The caller owns each Data.
+// termraft.ErrTooLarge, [ErrApplication] for a state that cannot be listed, or the refusal of all its replicas' addresses by
+// another cluster, as after a restore. [ClientConfig].ObserveAttempt sees the failures that it waits through. The caller owns each Data.
 func (c *Client) WatchEvents(
 	ctx context.Context, group termraft.GroupID, keys termraft.KeySet, after termraft.Cursor,
 ) iter.Seq2[termraft.Event, error] {
@@ -48,7 +48,8 @@ func (c *Client) WatchEvents(
 			if err == nil {
 				return
 			}
-			if err = cmp.Or(ctx.Err(), err); ctx.Err() != nil || isFinalWatchError(err, stream != nil) {
+			clusterErr := c.checkReplicasRemain(group)
+			if err = cmp.Or(ctx.Err(), clusterErr, err); ctx.Err() != nil || clusterErr != nil || isFinalWatchError(err, stream != nil) {
 				yield(termraft.Event{}, fmt.Errorf("remote: watch group %d: %w", group, err))
 				return
 			}

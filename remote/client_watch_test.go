@@ -374,3 +374,26 @@ func TestIdleWatchHasNoGoroutineOnTheHost(t *testing.T) {
 		callers.Wait()
 	})
 }
+
+func TestWatchEndsOnceAllItsReplicasBelongToAnotherCluster(t *testing.T) {
+	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{}, func(t *testing.T, c *watchCluster) {
+		other := startServedCluster(t, termrafttest.Config[*watchcheck.Machine]{NewStateMachine: watchcheck.NewMachine})
+		client, result := c.newClient(ClientConfig{}, 1), make(chan error, 1)
+		go func() { result <- getWatchError(t.Context(), client, testGroup, allKeys) }()
+		other.network = c.network
+		for _, host := range c.GetHostIDs() {
+			if time.Sleep(time.Minute); len(result) > 0 {
+				t.Fatalf("the watch has ended with %v before host %d was replaced", <-result, host)
+			}
+			c.serverStoppers[host]()
+			other.serverStoppers[host]()
+			other.startServer(host)
+		}
+		if time.Sleep(time.Minute); len(result) == 0 {
+			t.Fatal("the watch still waits")
+		}
+		if err := <-result; !errors.Is(err, errOtherCluster) {
+			t.Errorf("the watch has ended with %v, expected the refusal of the other cluster", err)
+		}
+	})
+}

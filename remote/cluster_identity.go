@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // reportsIncarnation is the term of a reply to the handshake whose index is the host's incarnation. The server of an
@@ -13,6 +15,8 @@ const reportsIncarnation = 1
 // An empty host may join another cluster while a connection is open, and serves no request before it has joined one.
 var errHostNotInitialized = errors.New("the host has an empty data directory and has not joined a cluster; " +
 	"if the cluster is new, run `termraft init` (Host.InitCluster) once")
+
+var errOtherCluster = errors.New("only a new client can use that cluster")
 
 // clusterIdentity is what the handshakes of one client have in common. A zero field is not known yet.
 type clusterIdentity struct {
@@ -25,15 +29,29 @@ func (c *clusterIdentity) admitHost(reply *wireReply) error {
 	id, incarnation := string(reply.Value.Data), reply.Index
 	switch {
 	case c.id != "" && id != c.id:
-		return fmt.Errorf("the host belongs to cluster %q, expected %q", id, c.id)
+		return fmt.Errorf("the host belongs to cluster %q, expected %q; %w", id, c.id, errOtherCluster)
 	case reply.Term == reportsIncarnation && incarnation == 0:
 		return errHostNotInitialized
 	case c.incarnation != 0 && incarnation != 0 && incarnation != c.incarnation:
-		return fmt.Errorf("the host belongs to another cluster with the id %q: its incarnation is %x, expected %x; "+
-			"only a new client can use that cluster", id, incarnation, c.incarnation)
+		return fmt.Errorf("the host belongs to another cluster with the id %q: its incarnation is %x, expected %x; %w",
+			id, incarnation, c.incarnation, errOtherCluster)
 	}
 	c.id, c.incarnation = id, cmp.Or(c.incarnation, incarnation)
 	return nil
+}
+
+// checkReplicasRemain returns an error if the addresses of all replicas of group lead to another cluster, as after a restore.
+func (c *Client) checkReplicasRemain(group termraft.GroupID) (err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if route := c.routes[group]; route != nil {
+		for _, replica := range route.replicas {
+			if err = replica.dialErr; !errors.Is(err, errOtherCluster) {
+				return nil
+			}
+		}
+	}
+	return err
 }
 
 // getIncarnation returns the incarnation of the host, or zero. It never changes once it is set.

@@ -73,6 +73,7 @@ func TestAuthorizeRequestSeesEveryRequestWithItsCallerAndGroup(t *testing.T) {
 			startedAt := time.Now()
 			response := client.Do(t.Context(), Request{Group: testGroup, Operation: operation, Data: []byte("a")})
 			if !errors.Is(response.Err, access.ErrForbidden) || !errors.Is(response.Err, termraft.ErrNotLeader) ||
+				!strings.Contains(response.Err.Error(), ": forbidden, and not applied") ||
 				!strings.Contains(response.Err.Error(), clientAddress+expectedText) || time.Since(startedAt) > time.Second {
 				t.Errorf("operation %d gave %v after %v, expected ErrForbidden with %s at once",
 					operation, response.Err, time.Since(startedAt), expectedText)
