@@ -1,0 +1,28 @@
+# Tests that fail at random
+
+**Problem.** `.ci/run` has about 1,600 tests that depend on the schedule of goroutines, and runs each twice. One that fails in 3% of its runs
+fails 6% of CI runs, and passes its author's ten trials three times in four.
+
+**Method.** Each test ran in its own process, on prebuilt binaries, with 1, 2 or 8 threads and with the race detector. Cheap tests ran more often
+than expensive ones. A test that failed once then ran hundreds of times, before and after its fix.
+
+| Test | Before | After | Cause |
+|---|---|---|---|
+| `TestDestroyedGroupLeavesOnlyItsTombstone` | 4 of 24 | 0 of 56 | Test: bounded queues vary by 200 KB. It now averages four rounds |
+| `TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes` | 19 of 400 | 0 of 400 | Product: [a rebuild stored its lost hosts late](bugs/retired-sole-voter.md) |
+| `TestDeclareHostLostRefusesAHostThatReturnsWhileItWaits` | 10 of 300 | 0 of 500 | Test: `Close` ended at the instant of the probe's last poll |
+| `TestDeleteGroupFreesFullVolumes` | 3 of 160 | 0 of 300 | Test: it did not expect a commit on a full follower |
+| `TestLinkThatStallsRepeatedlyIsRelayedUntilItLosesNoSYN` | 48 of 8,000 | 0 of 8,000 | Test: it suspected the link before the frame was written |
+| `TestStateMachineSeeds`, beyond CI's range | 1 of 4,000 | 0 of 3,000 | Product: [a staged snapshot was discarded](bugs/staged-snapshot-and-a-missing-volume.md) |
+| `TestRecoverySeeds`, beyond CI's range | 1 of 6,000 | | Simulator: its operator ignored a correct refusal |
+
+Tests of real processes failed only under the race detector, with less than about three cores for a cluster. So `.ci/run` gives
+`cmd/termraft`, `internal/fleet` and `test/audit` a job of their own, one package at a time and at the highest priority.
+
+## What did not work
+
+- **Weighting by cost.** The worst test costs 5 s, and had passed its four runs when the cheap ones had hundreds. Run every test 20 times first.
+- **A silent cut instead of `Close`** also removed the tie in the probe's test. But with the restart of the probe removed from the product, the test then
+  failed in 1 of 20 runs instead of 17. Plant the defect before and after a change of a test.
+- **More groups in one round** did not narrow the tombstones' figure (787 to 998 bytes), because the backlog of destructions grows with the round.
+- **`setsid` for background load.** With autogroup scheduling, `nice` counts only within one session.
