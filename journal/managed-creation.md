@@ -16,8 +16,11 @@ Figures marked "busy" are single runs on four cores of a loaded machine, where t
 | The last plan leaves an assigner: the hosts' loads in a small cluster, the voter sets and their shares in a large one. The job copies only changed records | 28 s (busy). Plans still ran, for 16% of the leader's CPU time |
 | A group that the assigner has placed no longer outdates the plan, and the index by host skips known hosts | 25.5 s (busy), and planning takes 7%. On six quiet cores: **9.2, 9.9 and 10.7 s**, against 31.5, 29.0 and 28.8 |
 
-The rest is linear, and the six cores are 72% busy. Of the leader's time, the event loop takes 19%, the agent without planning 14%, the
-catalog's `Apply` 13%, half of that for JSON, and the garbage collector 13%.
+Beside two other cases on the same disk, the final code took 9.9, 11.0 and 11.8 s, against 33.7, 29.5 and 31.5 for 0.4.0. So the target of 10 s is
+met in three of six runs.
+
+No round now waits for a plan, and the six cores are 72% busy. In the busy run, the leader's event loop takes 19% of its CPU time, the agent without
+planning 14%, the catalog's `Apply` 13%, half of that for JSON, and the garbage collector 13%.
 
 A large cluster with fewer than four groups for each host still plans each round, because further groups change its voter sets.
 

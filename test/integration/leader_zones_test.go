@@ -90,6 +90,15 @@ func TestDrainHandsOverWithinTheLeaderZones(t *testing.T) {
 	})
 }
 
+func TestLeadersReachTheOtherLeaderZoneAfterAPartition(t *testing.T) {
+	runManagedCluster(t, 3, func(c *directoryCluster) {
+		c.setLeaderZones(3, "zone-1", "zone-2")
+		c.expectLeadersOn(1, 2)
+		c.partitionHosts([]hostID{1}, []hostID{2, 3})
+		c.expectLeadersOn(2)
+	})
+}
+
 func TestLaterOfTransferAndLeaderZonesWins(t *testing.T) {
 	runManagedCluster(t, 3, func(c *directoryCluster) {
 		c.checkError(c.getGroup(3, 1).TransferLeadership(c.newContext(), 3))
