@@ -130,3 +130,7 @@ System calls were 22%. Leaders changed 5,620 times in it without a fault, mostly
 
 - Two runs were lost because each machine computed the start time from its own clock, and one got another value, and so another cluster id.
   In one of them the checker reported P6: its objects had never been created, and a write to a missing object stores nothing.
+
+## The commit path again
+
+The comparison with etcd/raft needs only five of those machines, and ran afterwards with the final commit path.
