@@ -54,7 +54,7 @@ A timeline of each host, in steps of 100 ms, shows two different tails.
 - **At 450,000/s, all hosts are slow together, between dispatch and commit,** also without a collection. Writes of 0.3 ms take 8 to 20 ms until their goroutine runs again, while
   the hosts use 1.4 of their two cores. With `GOMAXPROCS=4` on the same two cores, p99 was 33, 15 and 21 instead of 58, 44 and 19. So we suspect Go's scheduler: with both processors busy, it polls the network only
   every 10 ms, and a returning write queues behind the callers. Reading the sockets from the loop would be the next experiment.
-- **One group's** 65,536 calls exceed its window of 4 MiB, so three quarters of the entries take ordinary appends, as at 91aca88. Its 90 ms of queue are also near the limit from which admission refuses calls,
+- **One group's** 65,536 calls exceed its window of 4 MiB, so three quarters of the entries are copied into the logs. Its 90 ms of queue are also near the limit from which admission refuses calls,
   and the runs with refusals are the slow ones.
 
 ## Profiles
