@@ -250,3 +250,71 @@ decommissioned, and another is killed. The state is generated instead of stored,
 ```sh
 go test ./bench/backup -run '^$' -bench . -benchtime 1x # needs 40 GiB of disk
 ```
+
+## Figures that the manual had before version 0.5.0
+
+These are from commit 1fe5cd6.
+
+### On five machines
+
+```sh
+cd bench/peers && CGO_ENABLED=0 go build -o /tmp/peers .
+# On each machine:
+/tmp/peers machine -machines $MACHINES -index $INDEX -start-at $START -data /var/tmp -output results \
+	-forward -warm-up 12s -duration 6s -systems termraft-blocking,etcd
+/tmp/peers merge results/machine*.result
+```
+
+Two sets of five AMD EPYC VMs. Their network is a tunnel that runs on the same cores, with a round trip of about 1.5 ms when idle,
+so latencies are higher than on a physical network. Such VMs differ in speed by up to a factor of two, and share their physical
+machines: compare only within a set. Trials last 3 to 6 s, after a warm-up of 12 s at 60,000/s and less at the other rates.
+
+| p99 | Set A | etcd/raft | Set B | etcd/raft | Ratios | Target | Met |
+|---|---|---|---|---|---|---|---|
+| **Blocking `Propose` on any replica, 60,000/s** | 30 (77) | 93 (183) | 22 (22) | 110 (165) | 0.32, 0.20 | 1/3 | Yes |
+| `ProposeAsync` there, some minutes after etcd/raft's runs | 28 (31) | 93 (183) | 28 (48) | 110 (165) | 0.30, 0.25 | 0.3 | Narrowly |
+| `ProposeAsync` on the leader, 60,000/s | 30 (37) | 43 (47) | 14 (15) | 54 (59) | 0.69, 0.25 | 0.4 | On set B |
+| The same at 240,000/s | 42 (53) | 88 (103) | 87 (103) | 201 (205) | 0.47, 0.43 | 1/3 | No |
+| Blocking `Propose` on any replica at 240,000/s; etcd/raft on its leader | 274 (803) | 88 (103) | Overloaded | 201 (205) | 3.1 | 1 | No |
+
+| Blocking `Propose` | Set A | Set B | Target | Met |
+|---|---|---|---|---|
+| p50 at 60,000/s; etcd/raft's | 13 (18); 32 (38) | 11 (11); 33 (35) | | |
+| Cores of all hosts at 60,000/s | 3.5 | 3.7 | | |
+| At 6,000/s | 2.2 | 2.1 | 0.4 of the full load's | No: 0.6 |
+| At 200/s | 0.89 | 0.97 | 0.3 of the full load's | Yes: 0.26 |
+| p50 of one sequential caller on the leader; the floor's | 3.3 (3.3); 3.2 (4.1) | 2.9 (3.0); 2.6 (2.8) | 1.1 times the floor | Narrowly |
+
+### Through the scheduler
+
+[`termraft fleet machine`](../docs/internals/fleet.md#running-on-many-machines) with the load of `scenarios/fleet/machines-5-calm.json` for 30 s: a sixth
+machine sends 60,000 requests a second through [package remote](../docs/remote.md). The target is 0.45 of the previous release's p99.
+
+| VMs | p99 | At 7fc4405 | Ratio | Met |
+|---|---|---|---|---|
+| Two cores, one set | 23 (32) | 52 (55) | 0.44 | Yes |
+| Two cores, another set | 52 (69) | 63 (64) | 0.83 | No |
+| Four cores | 34 (45) | 29 (34) | 1.16 | No; the cause is not known |
+
+### On loopback
+
+```sh
+bench/peers/measure-speed    # 12 minutes
+```
+
+One 32-core AMD EPYC VM with pinned hosts and one disk. The calls are `ProposeAsync` on the leader, unless the row says otherwise, and
+trials last 2 to 22 s. The script first touches the VM's memory: a new VM otherwise supplies pages too slowly for the highest loads.
+**Every target in this table is missed.**
+
+| Load | termraft | etcd/raft | Floor | Target |
+|---|---|---|---|---|
+| 60,000/s: p99 | 2.1 (2.2) | 4.4 (5.1) | 1.6 (1.6) | 1.3 times the floor; it is 1.32 |
+| The same beside one entry of 8 MiB a second, in another group | 6.5 (6.9) | | | 3 times the first row; it is 3.1 |
+| The same with snapshots of 10 MiB in every group | 8.3 (20) | | | 1.5 times the first row |
+| 3,000 groups at 600,000/s: p99 | 27 (39) | | 2.3 (2.3) | 10 |
+| Blocking `Propose` on any replica at 450,000/s: p99 | 31 (61) | | | 20 |
+| 400,000/s beside an application heap of 1 GiB | Overloaded in every run | | | p99 60 |
+| Highest rate with p99 ≤ 20 for 30 s, thousands/s | 720, in two runs | 300, for 2 s | 1,225, for 2 s | 5 times etcd/raft |
+| The same with 16 bytes | 1,200; none higher was tried | | | 2,000 |
+| One group, closed loop, thousands/s | 751 (616) | 667 (553) | 1,236 (1,128) | Twice etcd/raft |
+
