@@ -20,5 +20,5 @@ The growth ends after about 110 s, when the first finished tasks reach `Finished
 
 ## The allowance of the growth check
 
-The check allows 64 MiB a host. The mean growth of a host was 10 MiB in the soak and in `large-entries`, 8 in `lorimer-faults`, and 25 in
-`overload`. The allowance is unchanged, because the other scenarios were not measured.
+The check then allowed 64 MiB a host. The mean growth of a host was 10 MiB in the soak and in `large-entries`, 8 in `lorimer-faults`, and 25 in
+`overload`. The allowance was [lowered later](fleet-complete-run.md#the-check-for-leaks), once the other scenarios were measured.

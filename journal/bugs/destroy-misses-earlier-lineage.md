@@ -1,6 +1,6 @@
 # A destruction missed the replicas from before a recovery
 
-Found by a model that followed the other testers' leads. Those replicas stayed, and `groups create` with their hosts waited for ever.
+Found by a model that investigated suspected defects. Those replicas stayed, and `groups create` with their hosts waited for ever.
 
 ## Cause
 

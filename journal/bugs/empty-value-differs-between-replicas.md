@@ -1,6 +1,6 @@
 # An empty value was nil on some replicas
 
-Found by a model that followed up other testers' leads. After a `Merge` of an empty value, `Get` returned nil, except on a replica that
+Found by a model that investigated suspected defects. After a `Merge` of an empty value, `Get` returned nil, except on a replica that
 had restored a snapshot. An `Apply` that tested for nil made the replicas diverge.
 
 ## Cause

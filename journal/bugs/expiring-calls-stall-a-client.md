@@ -10,7 +10,7 @@
 - **Fix:** A late reply resolves an `Unknown` call: its command is applied, so any other attempt is a duplicate. A session whose
   calls are all resolved continues, unless its unregistration has begun. A replacement inherits the count, and grows if more calls
   wait than the window holds. That abandons no further session.
-- **Cost:** None found. In the tester's three cases all calls commit again within 2 s. With a mock host and 23 ms commits, the client
+- **Cost:** None found. In the three reproductions all calls commit again within 2 s. With a mock host and 23 ms commits, the client
   recovers at 1,000 to 10,000 calls a second (the window allows 11,100) and timeouts of 30 to 300 ms.
 - **Tests:** `TestClientRecoversFromABacklogOfExpiringCalls`, `TestLateReplyDoesNotReopenASessionThatIsBeingUnregistered`.
 - **Rejected:** Refusing calls near their deadline needs a latency estimate, and misses contexts that are cancelled without a deadline.

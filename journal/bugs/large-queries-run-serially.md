@@ -3,7 +3,7 @@
 - **Found by** a model that tested the clients. It was a regression of [the bound on a paused client's values](paused-client-memory.md).
 - **Symptom.** 60 queries of 1 s with values of 4 MiB took 52 s on loopback, and 1.8 s on fd99a5c.
 - **Cause.** Values beyond the queue's 16 MiB were dropped at once, although the writer needed only milliseconds. Repeated queries run alone.
-- **Fix.** Such values are held while the writer takes a batch every 0.5 s. No query starts meanwhile. The tester's case took 2.4 s.
+- **Fix.** Such values are held while the writer takes a batch every 0.5 s. No query starts meanwhile. The reproduction took 2.4 s.
 - **Cost.** A paused client pins the values of its running queries, at most 64, for 0.5 s.
 - **Test.** `TestSlowQueriesWithLargeValuesRunConcurrently`.
 - **Open.** A slower client's queries are still repeated one at a time. Holding their values for any progress would let each slow client pin

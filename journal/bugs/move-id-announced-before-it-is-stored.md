@@ -9,7 +9,7 @@ also after restarts: 10 of 49 kills.
 
 **Fix.** `Open` stores the id before the transport starts. It stores nothing else of the new registry, because the new address must
 not be durable before new replica ids are. A damaged directory, or a copy of the files, cannot store a host state that early, since that
-would acknowledge its loss. It derives the id from its last run and its new address. The tester's script then saw no refusal in 320 kills.
+would acknowledge its loss. It derives the id from its last run and its new address. The reproduction script then saw no refusal in 320 kills.
 
 The registry's other random ids need no such write. Peers compare the process id and the directory token only between running
 processes, and overwrite a history id at each handshake.

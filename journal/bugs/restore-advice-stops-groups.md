@@ -7,4 +7,4 @@
   directory has none.
 - **Fix:** The host stays on the new restore, unless the catalog lacks a majority and its groups commit without it.
 - **Test:** `TestNewRestoreOfALostVoterEndsTheWaitOfARestore` checks the text, and follows it where the return is needed. The case that
-  stays was the tester's control on real processes, which passed in 3 of 3 runs.
+  stays was the control case on real processes, which passed in 3 of 3 runs.

@@ -1,6 +1,6 @@
 # A restored cluster depended on one host
 
-Found by a model that followed the other testers' leads. A backup right after `recover` restored a pinned group with one voter. A
+Found by a model that investigated suspected defects. A backup right after `recover` restored a pinned group with one voter. A
 restored cluster was also ready while one crash would stop its catalog.
 
 ## Cause

@@ -10,6 +10,6 @@
   whole timeout. If that exceeds the latency, the reply resolves the call, and each later call waits less than the one before.
   The wait ends when the attempt fails, or is old enough for its host to count as stalled.
 - **Cost:** If no reply comes, the replacement starts up to ET/4 later, or more if recent replies were slow. A call that was sent at once
-  causes no wait. In the tester's case, two calls of each caller fail.
+  causes no wait. In the reproduction, two calls of each caller fail.
 - **Tests:** `TestClientRecoversWithATimeoutBelowTwoRoundTrips`, `TestWaitForALateReplyDoesNotDelayAFailover`.
 - **Rejected:** Waiting for every outstanding attempt would take 3 ET on a paused host.
