@@ -9,6 +9,7 @@ than expensive ones. A test that failed once then ran hundreds of times, before 
 | Test | Before | After | Cause |
 |---|---|---|---|
 | `TestDestroyedGroupLeavesOnlyItsTombstone` | 4 of 24 | 0 of 56 | Test: bounded queues vary by 200 KB. It now averages four rounds |
+| `TestF01FlapsLeaveNothingBehind` | 1 in CI; 277 to 520 KB of 524 | 0 of 40; at most 133 KB of 459 | Test: it counted the uncompacted log, and the runtime's caches for each processor |
 | `TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes` | 19 of 400 | 0 of 400 | Product: [a rebuild stored its lost hosts late](bugs/retired-sole-voter.md) |
 | `TestDeclareHostLostRefusesAHostThatReturnsWhileItWaits` | 10 of 300 | 0 of 500 | Test: `Close` ended at the instant of the probe's last poll |
 | `TestDeleteGroupFreesFullVolumes` | 3 of 160 | 0 of 300 | Test: it did not expect a commit on a full follower |
@@ -24,5 +25,7 @@ Tests of real processes failed only under the race detector, with less than abou
 - **Weighting by cost.** The worst test costs 5 s, and had passed its four runs when the cheap ones had hundreds. Run every test 20 times first.
 - **A silent cut instead of `Close`** also removed the tie in the probe's test. But with the restart of the probe removed from the product, the test then
   failed in 1 of 20 runs instead of 17. Plant the defect before and after a change of a test.
+- **Dismissing a narrow margin.** A build that recorded the operands of each assertion showed the flaps' heap at three standard deviations from its
+  limit, among 2,078 assertions. It had never failed, and then failed in the next CI run.
 - **More groups in one round** did not narrow the tombstones' figure (787 to 998 bytes), because the backlog of destructions grows with the round.
 - **`setsid` for background load.** With autogroup scheduling, `nice` counts only within one session.

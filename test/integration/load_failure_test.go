@@ -57,19 +57,31 @@ func TestF01LeadershipFlapsWhileAJobCallsTheLibrary(t *testing.T) {
 // The same flaps take under 300 ms each, and leave no goroutine and no memory behind. The test measures the whole
 // process, so it runs alone, and on real disks.
 func TestF01FlapsLeaveNothingBehind(t *testing.T) {
+	// The runtime caches ended goroutines for each processor, which is 10 KB of heap for each.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0))))
 	job, directory := &flappingJob{t: t}, t.TempDir()
 	o := withJob(job.run)
 	o.configure = func(config *termraft.Config) { useRealDisk(config, directory) }
 	runClusterAlone(t, o, func(t *testing.T, c *fixture) {
-		measureAfterFlaps := func(count int) (heapBytes int64, goroutineCount int) {
-			c.flapLeadership(job, count)
+		// Buffers of bounded size grow by up to 130 KB, and rarely by 250 KB more. The limit is 230 bytes for each flap.
+		const flapsPerRound, roundCount, maxGrowthBytes = 500, 4, 448 << 10
+		measureAfterRounds := func(count int) (heapBytes int64, goroutineCount int) {
+			for range count {
+				c.flapLeadership(job, flapsPerRound)
+				for _, host := range c.GetHostIDs() { // the log has 290 bytes for each flap until it is compacted
+					c.Propose(1, nil)
+					_, err := c.getReplica(host).Snapshot(t.Context())
+					requireNoError(t, err)
+				}
+			}
 			c.leaders.Clear()
 			time.Sleep(electionTimeout)
 			return measureHeapBytes(), runtime.NumGoroutine()
 		}
-		heapBefore, goroutinesBefore := measureAfterFlaps(100)
-		heapAfter, goroutinesAfter := measureAfterFlaps(1000)
-		expectTrue(t, heapAfter-heapBefore < 512<<10, "the heap grew from %d to %d bytes", heapBefore, heapAfter)
+		heapBefore, goroutinesBefore := measureAfterRounds(1)
+		heapAfter, goroutinesAfter := measureAfterRounds(roundCount)
+		t.Logf("the heap grew by %d bytes", heapAfter-heapBefore)
+		expectTrue(t, heapAfter-heapBefore < maxGrowthBytes, "the heap grew from %d to %d bytes", heapBefore, heapAfter)
 		const idleWorkerCount = 3 * 4
 		expectTrue(t, goroutinesAfter <= goroutinesBefore+idleWorkerCount,
 			"the goroutine count grew from %d to %d", goroutinesBefore, goroutinesAfter)
