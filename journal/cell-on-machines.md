@@ -134,3 +134,13 @@ System calls were 22%. Leaders changed 5,620 times in it without a fault, mostly
 ## The commit path again
 
 The comparison with etcd/raft needs only five of those machines, and ran afterwards with the final commit path.
+Five alternating rounds at e061501, with 9 to 20% steal:
+
+| | p50 | p99 | Cores |
+|---|---|---|---|
+| 0.5.0 | 10, 20, 15, 16, 16 | 34, **213,** 81, 40, 40 | 5.6 |
+| 0.4.0 | 13, 28, 19, 37, 15 | 60, 77, 67, 81, 50 | 5.3 |
+| etcd/raft | 17, 30, 21, 24, 24 | 73, 132, 76, 142, 109 | 6.7 |
+
+The medians' ratio is 0.37, but two of the five rounds were worse than etcd/raft's. The outlier recurred, this time with 18 refusals for
+pending data, and is still not traced.

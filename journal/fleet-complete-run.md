@@ -51,3 +51,11 @@ The second run passed, on a machine that was busy with other work: formed in 19 
 
 No more than 500 machines were available, so the second question stays open for 1,000. `machines-500-rack.json` halves the hosts, groups
 and load, which keeps each machine's share. It asks the same of 1,500 hosts, whose control tree has three levels like that of 3,000.
+
+It passed, at ccc3f56, and every output was collected: in five parts, of which none held over 400 KB for a machine.
+[The results](../docs/fleet-results.md#500-machines) have the figures. The power loss lasted 10 s, the pause 6 s, and the cut 30 s, of
+which 12 went into injecting it and 11 into removing it. The cluster cost 119 core-hours.
+
+The calm p99, 92 ms, misses the target of 35. The hosts used 87 of the 500 cores, the median machine was 55% busy, and the five busiest
+98% or more. In the rehearsal's profile, system calls took 35% of the hosts' time, and the scheduling of goroutines 12%. So the packets of
+the busiest groups, on machines that also run their tunnel, are the likely cause. This run has no profile of its own.

@@ -175,3 +175,65 @@ uses 0.7 MB of disk and at most 31 MiB of memory.
 - **Leaders are balanced by count, not by load.** A host that is short of CPU time keeps its groups, so the machines of
   the hottest group set p99.
 - Reads and TLS are measured on five machines only.
+
+# The results at 1fe5cd6
+
+## 1,000 machines
+
+Each one-core machine runs three managed hosts and a client. There are 6,000 groups and 200,000 workers, and the busiest group has a
+tenth of the 60,000 proposals a second.
+
+**Neither run counts as passed, because the outputs of the 51 busiest machines were not collected.** The tables cover the other 949.
+They lack the busiest groups, so the fleet's p99 is probably higher, and they do not show that a latency target is met.
+[The last complete run](fleet-first-passes.md), at commit 38eae94, passed with a p99 of 74 ms when calm.
+
+In `machines-1000-rack.json`, another tool injects faults into a rack of 40 machines. The groups had formed 13 s after the start.
+
+| Phase | Share of the load covered | p50 | p99 | Longest gap | Target for the fleet's p99 |
+|---|--:|--:|--:|--:|--:|
+| Calm | 57% | 6.1 | 23 | 530 | 35 |
+| Power loss | 57% | 6.1 | 25 | 471 | 60 |
+| Pause | 57% | 6.0 | 25 | 504 | 60 |
+| Silent cut | 57% | 5.9 | 23 | 448 | 60 |
+
+All 4.8 million covered requests committed, and the longest call took 684 ms. **One host failed the check of resource growth:** it ended with 52
+descriptors and 101 goroutines, against limits of 48 and 75. It is one of the catalog's first members, and the cut had ended about 10 s
+before that sample. The cause is not established.
+
+In `machines-1000-restart.json` the groups had formed after 21 s. All 10.9 million covered requests committed, and no check failed.
+
+| Phase | Share of the load covered | p50 | p99 | Longest gap | Target for the fleet |
+|---|--:|--:|--:|--:|---|
+| Calm | 60% | 6.1 | 27 | 432 | p99 35 |
+| 300,000/s, less skewed | 90% | 24 | 72 | 273 | |
+| 600,000/s, less skewed | 90% | 30 | 79 | 447 | p99 100 |
+| Every host is killed, and restarts 1 s later | 60% | 6.8 | 2,474 | 3,475 | All groups commit within 15 s. The covered ones took 2.5 s |
+
+## From 5 to 100 machines
+
+In `machines-5-even.json` and `machines-100-even.json`, each two-core machine has one host, and a client that sends 5,000 proposals a
+second. All ran at the same time, and passed. The p99 of 100 machines is 1.07 times the median of five, and the target is 1.3.
+
+| Machines | Committed/s | p50 | p99 |
+|---|--:|--:|--:|
+| 5, median of four sets | 25,000 | 14 | 39 |
+| 5, lowest and highest | 25,000 | 12, 19 | 27, 46 |
+| 100 | 500,000 | 13 | 41 |
+
+## 200,000 workers with a client each
+
+`scenarios/workers/machines-30.json` has 20 two-core hosts and ten machines for the clients, and passed. At 20,000 requests a second, p99 was
+24 ms, and 43 ms in the phase with a SIGKILL. A host had at most 101 MiB resident, and refused no client.
+
+The workers connect over 90 s. With 50 s the load generator fell behind, and a start of all at once is not measured.
+
+## 30 minutes of step-downs
+
+`scenarios/soak.json` runs five hosts on one machine, which ran other work too. It passed: through 900,000 leader changes, all 108 million
+proposals committed at the first call. p99 was 28 ms, and the longest gap 183 ms.
+
+| Sum of the five idle hosts | Goroutines | Threads | Descriptors | Heap, MiB |
+|---|--:|--:|--:|--:|
+| Before | 1,979 | 50 | 127 | 61 |
+| After | 1,980 | 55 | 132 | 115 |
+
