@@ -23,6 +23,13 @@ func measureHeapBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
+// limitProcessors is for a test that runs alone and measures the heap. The runtime caches up to 10 KB of ended goroutines
+// for each processor.
+func limitProcessors(t *testing.T) {
+	previousCount := runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
+}
+
 // flappingJob keeps asking for the membership and for barriers.
 type flappingJob struct {
 	t                      *testing.T
@@ -57,8 +64,7 @@ func TestF01LeadershipFlapsWhileAJobCallsTheLibrary(t *testing.T) {
 // The same flaps take under 300 ms each, and leave no goroutine and no memory behind. The test measures the whole
 // process, so it runs alone, and on real disks.
 func TestF01FlapsLeaveNothingBehind(t *testing.T) {
-	// The runtime caches ended goroutines for each processor, which is 10 KB of heap for each.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0))))
+	limitProcessors(t)
 	job, directory := &flappingJob{t: t}, t.TempDir()
 	o := withJob(job.run)
 	o.configure = func(config *termraft.Config) { useRealDisk(config, directory) }

@@ -18,6 +18,7 @@ func TestDestroyedGroupLeavesOnlyItsTombstone(t *testing.T) {
 	// Every host is a member of the catalog, whose record takes a quarter of the bound.
 	// Queues and buffers of bounded size make a measurement vary by 200 KB, which is 70 bytes for each replica of one round.
 	const hostCount, groupCount, roundCount, maxBytesPerGroup = 3, 1000, 4, 880
+	limitProcessors(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", hostCount, 0)
 		c.usesCallback = true
