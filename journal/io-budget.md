@@ -61,6 +61,10 @@ The single steps, in `BenchmarkRebuild` with 16 MiB a group:
 | Pooled arrays, and a buffer for each large batch that awaits its acknowledgement | 1.3 GB allocated instead of 5.5. The p99 stayed within the noise of a busy machine |
 | `fdatasync` releases its processor | In the snapshots of three processes, a p99 of 19 ms instead of 35, in one noisy run each |
 
+With 300 states of 10 MiB on six cores (one run each), the p99 during the first and the second snapshot of all hosts was 9.8 and **38 ms,** against a
+calm 3.4; 91aca88 had 114 in both. That misses the target of twice the calm p99. In a profile on another, busy machine, a host used 0.6 cores, of which the
+save took 19% and the loop 24%. The second snapshot took 27 s instead of 15 and also deletes the first one's files. Whether that is the cause was not tested.
+
 ## Wrong guesses
 
 - **A waiter may start after a second.** With 59 writers and syncs of 10 ms, the queue itself took that long, all started at once, and the p99
@@ -76,6 +80,6 @@ The single steps, in `BenchmarkRebuild` with 16 MiB a group:
 
 ## Limits
 
-- The emulated volume charges no reads, so the slots of reads are untested against a real limit.
+- The emulated volume charges no reads, so the slots of reads are untested against a real limit. Streamed views have [their own](pebble-restore.md#the-rate-of-a-rebuild).
 - Relocation and zero-filling keep their own pacing, which follows the log's writes. They take a slot without waiting for it.
 - A database's own writes are outside the budget unless it uses `Disk`.

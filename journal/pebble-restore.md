@@ -61,3 +61,18 @@ have no figures of their own.
 | 300 groups of 10 MiB on a busy machine, s (one run each) | 71 | 29 |
 | Three six-core hosts with emulated volumes of 250 MiB/s, 800 groups, 824 MiB of the cell's objects, 4,200 writes and 12,600 reads a second: MiB/s | | 124, 184, 175 |
 | Their p99 during that phase of 15 s, and the calm one, in ms | | 76 and 28, 19 and 17, 35 and 38 |
+
+Against 91aca88, with three hosts and 20,000 writes a second on six cores, one run each. Another benchmark ran on other cores beside the new code
+only, and that machine then waited 466 s and 101 s for its host's CPUs.
+
+| | 91aca88 | Now | Target |
+|---|--:|--:|--:|
+| 300 groups of 10 MiB: s; MiB written | 93; 22,459 | 23; 3,168 | 25; 1.5 times the state |
+| p99 meanwhile, and before the wipe, ms | 116; 10 | **179;** 25 | Twice that before |
+| One group of 1 GiB: s; a sender's peak disk use over that at rest | 28; 2.7 | 7.0; 1.13 | 1.3 times |
+| p99 meanwhile, and before the wipe, ms | 31; 16 | **84;** 20 | |
+
+**The latency misses its target, and is worse than that of the slow rebuild.** The receiver uses one core: 29% encodes tables, 24% writes and syncs
+them, and 10% is its loop. Each sender uses one of its two cores too, and both are in every quorum. With six cores a host, the p99 stayed within
+2.8 times the calm one. So the likely cause is the wait for a core, or the one disk that all three share. The senders have no profile: the run for
+it starved beside other work, at a load average of 200, and had not finished 1.2 GiB after 65 s.
