@@ -51,6 +51,7 @@ A timeline of each host, in steps of 100 ms, shows two different tails.
 
 - **At the tenfold load, the host that leads the busiest group falls behind during a collection.** Its slow calls wait 30 to 50 ms for their dispatch, and those of the others 5 to 15.
   A collection scans 27 MB where 91aca88's scans 22, and `ProposeAsync` causes one on each host every second. That may not be the whole difference, and **the regression is not removed.**
+  An untested suspect is the limit for a group that causes most of the log: while the busiest group drains its backlog, its share can pass a quarter, and that limit follows its recent rate.
 - **At 450,000/s, all hosts are slow together, between dispatch and commit,** also without a collection. Writes of 0.3 ms take 8 to 20 ms until their goroutine runs again, while
   the hosts use 1.4 of their two cores. With `GOMAXPROCS=4` on the same two cores, p99 was 33, 15 and 21 instead of 58, 44 and 19. So we suspect Go's scheduler: with both processors busy, it polls the network only
   every 10 ms, and a returning write queues behind the callers. Reading the sockets from the loop would be the next experiment.
