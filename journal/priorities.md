@@ -121,3 +121,15 @@ A ceiling never holds a host below 1.25 times its earlier rate, so slower links 
   the leader's queues short.
 - The intake limit distinguishes a group's callers only while that group has a limit of its own too.
 - Read barriers share the loop's backlog fairly, but only `MaxPendingBytes` limits them.
+
+## The ceiling on a quiet machine
+
+Three four-core hosts with Pebble, offered 200,000 writes a second, which is about their capacity. Three alternating runs, in ms:
+
+| | Without the ceiling | With it |
+|---|---|---|
+| Renewals: p99 | 348, 238, 178 | 151, 172, 168 |
+| Ordinary writes of other callers: p99 | 721, 279, 182 | **1,343,** 217, **1,409** |
+| Commits/s in the flood, thousands | 148, 192, 203 | 186, 185, 189 |
+
+The target of 30 ms is missed. The ordinary writes' tail is worse in two runs, probably because their busiest groups are limited like the flooding ones.
