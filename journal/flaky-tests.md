@@ -29,3 +29,9 @@ Tests of real processes failed only under the race detector, with less than abou
   limit, among 2,078 assertions. It had never failed, and then failed in the next CI run.
 - **More groups in one round** did not narrow the tombstones' figure (787 to 998 bytes), because the backlog of destructions grows with the round.
 - **`setsid` for background load.** With autogroup scheduling, `nice` counts only within one session.
+
+## An incomplete copy that was complete
+
+`TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote` failed 43 of 640 runs on several threads: the two other hosts served. All 43 had kept
+the entry. The test damaged the frame in the segment but not its copy, so a start could restore it. With both damaged, 800 of 800 runs pass,
+with the same assertions. Why only some starts restored the frame is not traced.

@@ -59,3 +59,8 @@ which 12 went into injecting it and 11 into removing it. The cluster cost 119 co
 The calm p99, 92 ms, misses the target of 35. The hosts used 87 of the 500 cores, the median machine was 55% busy, and the five busiest
 98% or more. In the rehearsal's profile, system calls took 35% of the hosts' time, and the scheduling of goroutines 12%. So the packets of
 the busiest groups, on machines that also run their tunnel, are the likely cause. This run has no profile of its own.
+
+## The limit under the cell's requests
+
+Nine two-core hosts were overloaded by the cell's requests in three runs. Their heaps kept 58 to 73 MB, so all three runs failed the
+new limit. What holds that memory is not traced. 0.4.0 passed its limit of 64 MiB in its three runs.

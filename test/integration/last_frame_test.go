@@ -70,17 +70,25 @@ func TestOneOfThreeVotersRestoresItsDamagedLastFrameAfterAPowerLoss(t *testing.T
 	})
 }
 
-// damageFrameHeader flips a bit in the header of the frame of at most one block that holds content.
+// damageFrameHeader flips a bit in the header of the frame of at most one block that holds content. It also damages
+// content in the frame's copy, from which a start can restore the frame.
 func (c *fixture) damageFrameHeader(host hostID, content []byte) {
 	const blockBytes = 4096
+	isInSegment := false
 	for _, path := range c.listFiles(host, "") {
 		data, _ := vfs.ReadFile(c.GetDisk(host), path) // a directory has no content
-		if offset := bytes.Index(data, content); offset >= 0 && strings.Contains(path, "segment") {
-			requireNoError(c.t, c.GetDisk(host).FlipBit(path, int64(offset-offset%blockBytes)*8))
-			return
+		offset := bytes.Index(data, content)
+		if offset < 0 {
+			continue
 		}
+		if strings.Contains(path, "segment") {
+			offset, isInSegment = offset-offset%blockBytes, true
+		}
+		requireNoError(c.t, c.GetDisk(host).FlipBit(path, int64(offset)*8))
 	}
-	c.t.Fatalf("the log of host %d does not contain %q", host, content)
+	if !isInSegment {
+		c.t.Fatalf("the log of host %d does not contain %q", host, content)
+	}
 }
 
 func adoptMemoryDirectory(t *testing.T, disk *vfs.Memory, directory string) {
