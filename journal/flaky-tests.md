@@ -35,3 +35,8 @@ Tests of real processes failed only under the race detector, with less than abou
 `TestAdoptionAfterAStartGivesAnIncompleteCopyNoVote` failed 43 of 640 runs on several threads: the two other hosts served. All 43 had kept
 the entry. The test damaged the frame in the segment but not its copy, so a start could restore it. With both damaged, 800 of 800 runs pass,
 with the same assertions. Why only some starts restored the frame is not traced.
+
+## An election of etcd/raft that outlasted its test
+
+`TestKillShowsAsCommitGap` in the comparative benchmark once saw etcd/raft elect no leader in 3.5 s, which was all that its load and drain
+allowed. A split vote is the likely cause. The load now lasts 10 s, with the same assertions.

@@ -81,8 +81,9 @@ func TestEachSystemWaitsForTheEmulatedVolume(t *testing.T) {
 
 func TestKillShowsAsCommitGap(t *testing.T) {
 	t.Parallel()
-	// etcd/raft elects no leader within one election timeout of the last heartbeat.
-	if gap := runTinyLoad(t, "etcd", "kill")["Longest commit gap, ms"]; gap < 500 {
+	// etcd/raft elects no leader within one election timeout of the last heartbeat. Each split vote adds one to two
+	// seconds, and requests must complete by the end of the load and its drain.
+	if gap := runTinyLoad(t, "etcd", "kill", "-duration", "10s")["Longest commit gap, ms"]; gap < 500 {
 		t.Errorf("longest commit gap is %v ms, expected at least 500", gap)
 	}
 }
