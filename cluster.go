@@ -59,7 +59,7 @@ func (h *Host) RebuildCatalog(ctx context.Context, lostHosts ...HostID) error {
 type CatalogRebuildOptions struct {
 	// LostHosts lists the hosts whose data is given up.
 	LostHosts []HostID
-	// FinalizeUpgrade also has the effect of [Host.FinalizeUpgrade], which needs a catalog. The call then fails with
+	// FinalizeUpgrade also finalizes protocol version 6; [Host.FinalizeUpgrade] needs a catalog. The call then fails with
 	// [ErrInvalidChange], and changes nothing, if a remaining host runs the previous release.
 	FinalizeUpgrade bool
 }

@@ -27,7 +27,7 @@ type RecoveryOptions struct {
 	// AcceptLoss lists the groups that may continue without entries that a survivor stores, but cannot serve: its snapshot
 	// or log is damaged, its state has diverged, or its database is lost. Any other such group is refused.
 	AcceptLoss []GroupID
-	// FinalizeUpgrade does to a directory that the recovery changes what [Host.FinalizeUpgrade] does. A survivor that keeps a log
+	// FinalizeUpgrade finalizes protocol version 6 in a directory that the recovery changes. A survivor that keeps a log
 	// for another's needs that, and fails with [ErrUpgradeNotFinalized] otherwise.
 	FinalizeUpgrade bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].

@@ -107,7 +107,7 @@ func (a *Agent) selectBootstrapHost(call *Call, r *rebuildCall, finalizesUpgrade
 		call.finish(describeMajority(a.stored.Catalog.Voters))
 		return
 	}
-	isCurrent := func(host wire.HostID) bool { return a.getContact(host).answer.Rules >= catalogstate.CurrentRules }
+	isCurrent := func(host wire.HostID) bool { return a.getContact(host).answer.Rules >= catalogstate.Protocol6Rules }
 	if outdated := slices.DeleteFunc(slices.Sorted(maps.Keys(answers)), isCurrent); finalizesUpgrade && len(outdated) > 0 {
 		call.finish(fmt.Errorf("%w: hosts %v run the previous release; upgrade them, or rebuild without finalizing",
 			request.ErrInvalidChange, outdated))

@@ -8,8 +8,10 @@ import (
 
 const (
 	// ProtocolVersion is the newest version of the wire format that this code speaks.
-	ProtocolVersion = 6
-	// OldestProtocolVersion is that of the previous release, which takes part until the upgrade is finalized.
+	ProtocolVersion = 7
+	// firstTaggedVersion is the first version whose frames can have tagged fields. Version 7 has the same encodings.
+	firstTaggedVersion = 6
+	// OldestProtocolVersion is the minimum of a cluster that has not finalized its upgrade to the previous release.
 	OldestProtocolVersion = 5
 )
 

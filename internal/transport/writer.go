@@ -81,7 +81,7 @@ func (w *writer) takeFrames() {
 	}
 	w.isSender = l.takeQueue(w.connection, &w.batch)
 	encode := t.config.Codecs[w.version].Encode
-	if w.version < ProtocolVersion && w.batch.requiresProtocol6 { // the peer was rolled back
+	if w.version < firstTaggedVersion && w.batch.requiresProtocol6 { // the peer was rolled back
 		encode = wire.DowngradeFrame
 	}
 	if encode != nil && w.batch.frameCount > 0 {

@@ -9,26 +9,27 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 	hostcore "github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // runUnfinalizedCluster runs test on five hosts whose minimum protocol version is 5.
 func runUnfinalizedCluster(t *testing.T, test func(c *directoryCluster)) {
 	runDeployment(t, 5, placement{1: listHosts(1, 3), 2: {1, 2, 4}, 3: {1, 2, 5}}, func(original *directoryCluster) {
-		original.expectFinalization(true)
+		original.expectFinalization(transport.ProtocolVersion)
 		c := original.startUnfinalizedCluster(original.takeBackup(1, termraft.BackupOptions{}))
-		c.expectFinalization(false)
+		c.expectFinalization(5)
 		test(c)
 	})
 }
 
 // expectFinalization checks each host's minimum protocol version, and the formats of its directory and its backup.
-func (c *directoryCluster) expectFinalization(isFinalized bool) {
+func (c *directoryCluster) expectFinalization(minProtocolVersion uint32) {
 	c.Helper()
 	time.Sleep(recoveryBound)
 	expected := [3]uint32{5, 2, 3}
-	if isFinalized {
-		expected = [3]uint32{6, 3, 4}
+	if minProtocolVersion > 5 {
+		expected = [3]uint32{minProtocolVersion, 3, 4}
 	}
 	for _, id := range c.hostIDs {
 		expectEqual(c.T, "the protocol, disk and backup versions", [3]uint32{
@@ -52,7 +53,7 @@ func (c *directoryCluster) readMetadata(id hostID) []byte {
 func TestFormatsRiseOnlyAtTheFinalization(t *testing.T) {
 	runUnfinalizedCluster(t, func(c *directoryCluster) {
 		c.checkError(c.hosts[4].FinalizeUpgrade(c.newContext()))
-		c.expectFinalization(true)
+		c.expectFinalization(transport.ProtocolVersion)
 	})
 }
 
@@ -64,7 +65,7 @@ func TestRebuildFinalizesTheUpgradeOnlyOnRequest(t *testing.T) {
 			c.checkError(c.hosts[2].RebuildCatalogWithOptions(c.newContext(), options))
 			c.startHosts(options.LostHosts...)
 			c.waitForVoters(c.hostIDs...)
-			c.expectFinalization(isRequested)
+			c.expectFinalization(map[bool]uint32{false: 5, true: 6}[isRequested])
 		})
 	})
 }
@@ -74,7 +75,7 @@ func TestOfflineFinalizationSpreadsToTheCluster(t *testing.T) {
 		c.stopHosts(5)
 		c.checkError(storage.FinalizeUpgrade(hostcore.NewLogOptions(c.disks[5], c.getDataDir(5))))
 		c.startHosts(5)
-		c.expectFinalization(true)
+		c.expectFinalization(6)
 	})
 }
 
@@ -88,6 +89,6 @@ func TestHostLearnsOfTheFinalizationFromAPeerWithoutTheCatalog(t *testing.T) {
 		c.wipeHosts(2)
 		c.startHosts(listHosts(2, 5)...)
 		c.waitForVoters(c.hostIDs...)
-		c.expectFinalization(true)
+		c.expectFinalization(6)
 	})
 }

@@ -166,7 +166,7 @@ func TestManualChangeOfAManagedGroupIsRefusedUntilTheFinalization(t *testing.T) 
 		c.checkError(c.hosts[2].PinGroup(c.newContext(), 1))
 		c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 3))
 		c.expectSettledVoters(0, 1, 2)
-		c.expectFinalization(false)
+		c.expectFinalization(5)
 
 		c.checkError(errors.Join(c.hosts[2].ManageGroup(c.newContext(), 1), c.hosts[2].FinalizeUpgrade(c.newContext())))
 		c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 2))

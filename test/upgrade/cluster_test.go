@@ -1,6 +1,6 @@
 //go:build upgrade
 
-// Package upgrade_test runs hosts of the previous release, built from the repository's history, beside current ones.
+// Package upgrade_test runs hosts of earlier releases, built from the repository's history, beside current ones.
 package upgrade_test
 
 import (
@@ -20,16 +20,17 @@ import (
 )
 
 const (
-	previousRelease = "91aca88"
+	// protocol5Release is 0.4.0, and protocol6Release is 0.5.0.
+	protocol5Release, protocol6Release = "91aca88", "d4f25662"
 	// initialHostCount exceeds the catalog's five voters, so that some hosts only call it.
 	initialHostCount = 7
 	groupCount       = 14
 	commandTimeout   = 2 * time.Minute
 )
 
-// buildCommands returns the paths of the termraft command of previousRelease and of the working tree, and of
+// buildCommands returns the paths of the termraft command of previousRelease, a commit, and of the working tree, and of
 // testdata/client with the packages of previousRelease.
-func buildCommands(t *testing.T) (previous, current, previousClient string) {
+func buildCommands(t *testing.T, previousRelease string) (previous, current, previousClient string) {
 	directory := t.TempDir()
 	build := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", `cd ../..
 		go build -o "$2/current" ./cmd/termraft

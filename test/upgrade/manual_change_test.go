@@ -42,7 +42,7 @@ func (c *cluster) expectLastingRemoval() {
 }
 
 func TestPinThatThePreviousReleaseHasDeferredSurvivesTheUpgrade(t *testing.T) {
-	previous, current, _ := buildCommands(t)
+	previous, current, _ := buildCommands(t, protocol5Release)
 	c := newCluster(t, previous)
 	c.runCommand(c.hosts[0], "groups", "create", "101", "--voters=6,7")
 	c.runCommand(c.hosts[5], "groups", "manage", "--group=101")
@@ -55,7 +55,7 @@ func TestPinThatThePreviousReleaseHasDeferredSurvivesTheUpgrade(t *testing.T) {
 
 // See journal/manual-changes.md.
 func TestPlacementOfThePreviousReleaseThatEveryVoterMissedUndoesNoChange(t *testing.T) {
-	previous, current, _ := buildCommands(t)
+	previous, current, _ := buildCommands(t, protocol5Release)
 	c := newCluster(t, previous)
 	c.rollHosts(current, c.hosts[5:])
 	c.runCommand(c.hosts[0], "groups", "create", "101", "--voters=6,7")

@@ -163,7 +163,7 @@ func (c *cluster) expectRefusedDirectory(h *host, previous string) {
 }
 
 func TestUpgrade(t *testing.T) {
-	previous, current, previousClient := buildCommands(t)
+	previous, current, previousClient := buildCommands(t, protocol5Release)
 
 	t.Run("rolls back", func(t *testing.T) {
 		t.Parallel()
@@ -199,7 +199,7 @@ func TestUpgrade(t *testing.T) {
 		}
 		joined := c.joinHost(c.hosts[6], previous)
 		c.rollHosts(current, []*host{c.hosts[0], c.hosts[1], joined})
-		c.finalizeUpgrade(c.hosts[0], 6)
+		c.finalizeUpgrade(c.hosts[0], 7)
 		c.useCatalog("103", c.hosts[6], c.hosts[0])
 		c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
 		c.expectRefusedDirectory(joined, previous)

@@ -9,7 +9,8 @@ import (
 const (
 	Protocol5Rules = 5
 	Protocol6Rules = 6
-	CurrentRules   = Protocol6Rules
+	Protocol7Rules = 7
+	CurrentRules   = Protocol7Rules
 )
 
 // Versioning selects the rules of a command. Replicas of two releases apply one log during a rolling upgrade, so a

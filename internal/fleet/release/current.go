@@ -9,6 +9,7 @@ import (
 	"net/url"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -20,7 +21,7 @@ func MakeClientURI(clusterID string) *url.URL {
 
 // FinalizeUpgrade fails while a host runs the previous release.
 func FinalizeUpgrade(ctx context.Context, host *termraft.Host) error {
-	if err := host.FinalizeUpgrade(ctx); err != nil || host.IsUpgradeFinalized() {
+	if err := host.FinalizeUpgrade(ctx); err != nil || host.GetMinProtocolVersion() >= transport.ProtocolVersion {
 		return err
 	}
 	return termraft.ErrUpgradeNotFinalized
