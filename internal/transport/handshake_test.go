@@ -39,12 +39,12 @@ func TestEitherSideMayRefuseHandshakeInfo(t *testing.T) {
 }
 
 func TestHandshakeInfoIsCheckedLast(t *testing.T) {
-	for _, cause := range []string{"expected termraft://host/test/1", "protocol version 7"} {
+	for _, cause := range []string{"expected termraft://host/test/1", "protocol version 8"} {
 		runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 			authority := makeAuthority(testClusterID)
 			fault := withCertificateHooks(issueHost(authority, 3))
-			if cause == "protocol version 7" {
-				fault = withVersions(7, 7)
+			if cause == "protocol version 8" {
+				fault = withVersions(8, 8)
 			}
 			source := startHost(t, network, 1, withTLS(authority, 1), fault)
 			target := startHost(t, network, 2, withTLS(authority, 2), func(c *Config) {
@@ -173,7 +173,7 @@ func TestDisjointVersionsAreRefusedWithBothRanges(t *testing.T) {
 
 func TestVersion3DialerCanDecodeRefusal(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
-		const cause = "the dialer has protocol version 3, but the acceptor has versions 5 to 6; " +
+		const cause = "the dialer has protocol version 3, but the acceptor has versions 5 to 7; " +
 			"to upgrade from the older release, stop all hosts first"
 		target := startHost(t, network, 2)
 		conn := dialRaw(t, network)

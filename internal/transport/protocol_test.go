@@ -45,7 +45,7 @@ func TestHandshakeRefusalsNameTheCause(t *testing.T) {
 	for cause, request := range map[string][]byte{
 		"protocol version 1":   encodeWith(func(h *hello) { h.versions = VersionRange{1, 1} }),
 		"protocol version 2":   encodeWith(func(h *hello) { h.versions = VersionRange{2, 2} }),
-		"protocol version 7":   encodeWith(func(h *hello) { h.versions = VersionRange{7, 7} }),
+		"protocol version 8":   encodeWith(func(h *hello) { h.versions = VersionRange{8, 8} }),
 		"dialer is in cluster": encodeWith(func(h *hello) { h.clusterID = "other" }),
 		"expected host 7":      encodeWith(func(h *hello) { h.to = 7 }),
 		"host id 0":            encodeWith(func(h *hello) { h.from = 0 }),

@@ -29,7 +29,7 @@ func TestSelectRules(t *testing.T) {
 		state := State{stateContent: stateContent{Version: test.version, MinProtocolVersion: test.minVersion}}
 		c := Command{CatalogLineage: test.lineage, Versioning: test.versioning}
 		state.selectRules(&c)
-		if c.hasProtocol6Rules() != test.expectsCurrentRules {
+		if (c.Rules == CurrentRules) != test.expectsCurrentRules {
 			t.Errorf("%s: rules version %d, expected current rules: %t", test.name, c.Rules, test.expectsCurrentRules)
 		}
 	}
