@@ -11,7 +11,7 @@ type Cursor struct {
 	Lineage uint64
 	// Index and Term are those of an entry.
 	Index, Term uint64
-	// Ordinal is the number of that entry's events up to the cursor, or math.MaxUint32 for all.
+	// Ordinal is the number of that entry's events up to the cursor, discarded ones included, or math.MaxUint32 for all.
 	Ordinal uint32
 }
 

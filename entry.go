@@ -25,6 +25,14 @@ func (e Entry) EmitEvent(key string, data []byte) {
 	}
 }
 
+// DiscardEvents withdraws the events that this entry has emitted so far, for a command whose changes are rolled back. Call it
+// only during the entry's Apply or ApplyBatch. It cannot withdraw the calls of a recorder of [Entry.WithEventRecorder].
+func (e Entry) DiscardEvents() {
+	if e.emitter != nil {
+		e.emitter.DiscardEvents(e.Index)
+	}
+}
+
 // WithEventRecorder returns a copy of e whose EmitEvent calls record instead. It is for tests that call Apply themselves.
 func (e Entry) WithEventRecorder(record func(key string, data []byte)) Entry {
 	e.emitter = &watch.Emitter{Record: record}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // Batch collects changes of one group, which are stored atomically with its applied index. Its reads see them. It is
@@ -16,6 +18,7 @@ type Batch struct {
 	changes    *pebble.Batch
 	keyBuffer  []byte
 	hooks      []func()
+	entry      termraft.Entry
 	entryStart batchPosition
 	index      recordIndex
 	// hasMerge and hasRangeDeletion may also describe records that have been rolled back.
@@ -56,9 +59,9 @@ func (b *Batch) DeleteRange(start, end []byte) error {
 // again for the entries that a restart repeats.
 func (b *Batch) RunAfterStore(hook func()) { b.hooks = append(b.hooks, hook) }
 
-// RollBackEntry discards the changes and the hooks of the current call of Apply, and keeps those of earlier entries. It
-// cannot withdraw an event, so call [termraft.Entry.EmitEvent] last. Its cost grows with the size of the batch.
+// RollBackEntry discards the changes, the hooks and the events of the current call of Apply, and keeps those of earlier entries.
 func (b *Batch) RollBackEntry() error {
+	b.entry.DiscardEvents()
 	b.hooks = slices.Delete(b.hooks, b.entryStart.hookCount, len(b.hooks))
 	if b.changes.Count() == b.entryStart.recordCount {
 		return nil
@@ -83,7 +86,8 @@ func (b *Batch) isBufferable() bool {
 	return !b.hasMerge && !b.hasRangeDeletion && b.changes.Len() <= min(b.group.database.drainer.groupLimitBytes, maxBufferedBatchBytes)
 }
 
-func (b *Batch) startEntry() {
+func (b *Batch) startEntry(entry termraft.Entry) {
+	b.entry = entry
 	b.entryStart = batchPosition{byteCount: b.changes.Len(), hookCount: len(b.hooks), recordCount: b.changes.Count()}
 }
 

@@ -19,9 +19,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
-// incrementCounters is the Apply of a watchcheck.Machine.
+// incrementCounters is the Apply of a watchcheck.Machine. The key "!" rolls back the keys before it.
 func incrementCounters(batch *pebblestore.Batch, entry termraft.Entry) (any, error) {
 	for key := range strings.FieldsSeq(string(entry.Data)) {
+		if key == "!" {
+			if err := batch.RollBackEntry(); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		value, err := batch.Get([]byte(key))
 		if err != nil && !errors.Is(err, pebblestore.ErrNotFound) {
 			return nil, err
@@ -67,6 +73,31 @@ func (d watchableDisk) CloneAfterPowerLoss(*rand.Rand) termrafttest.DatabaseDisk
 func TestWatchOfADatabaseSkipsNoEvent(t *testing.T) {
 	t.Run("default", func(t *testing.T) { checkWatchOfADatabase(t, false) })
 	t.Run("with Pebble's log", func(t *testing.T) { checkWatchOfADatabase(t, true) })
+}
+
+func TestWatcherGetsNoEventOfARolledBackEntry(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		cluster := termrafttest.NewCluster(t, termrafttest.Config[watchableStore]{
+			NewDatabaseDisk: func() termrafttest.DatabaseDisk[watchableStore] {
+				return watchableDisk{fs: pebblevfs.NewCrashableMem()}
+			},
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var changedKeys []string
+		for event, err := range cluster.GetGroup(1, 1).WatchEvents(ctx, termraft.KeySet{IsPrefix: true}, termraft.Cursor{}) {
+			if err == nil && event.Kind == termraft.EventSynced {
+				for _, command := range []string{"a", "refused refused !", "refused ! b", "c"} {
+					cluster.Propose(1, []byte(command))
+				}
+			} else if event.Kind == termraft.EventChange {
+				changedKeys = append(changedKeys, event.Key)
+			}
+		}
+		if actual := strings.Join(changedKeys, " "); actual != "a b c" {
+			t.Errorf("the events have the keys %q, expected those of the stored changes", actual)
+		}
+	})
 }
 
 func checkWatchOfADatabase(t *testing.T, hasLog bool) {

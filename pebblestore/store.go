@@ -85,9 +85,9 @@ func (s *Store) setPartial(isPartial bool) {
 // ApplyBatch implements [termraft.BatchApplier]. It does not sync, because the log has the entries.
 func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
 	s.batch.resetChanges()
-	defer func() { s.batch.hooks = nil }()
+	defer func() { s.batch.hooks, s.batch.entry = nil, termraft.Entry{} }()
 	for i, entry := range entries {
-		s.batch.startEntry()
+		s.batch.startEntry(entry)
 		if values[i], err = s.database.options.Apply(&s.batch, entry); err != nil {
 			return err
 		}

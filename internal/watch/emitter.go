@@ -32,17 +32,33 @@ func (e *Emitter) EmitEvent(position wire.Position, key string, data []byte) {
 	}
 }
 
-// numberEvents orders the events by entry, because ApplyBatch may make several passes, and sets their ordinals.
+// DiscardEvents drops the events that the entry with index has emitted so far, unless Record has got them.
+func (e *Emitter) DiscardEvents(index uint64) {
+	if len(e.events) > 0 {
+		e.events = append(e.events, Event{Cursor: Cursor{Index: index}}) // numberEvents recognizes it by its Kind of zero
+	}
+}
+
+// numberEvents orders the events by entry, because ApplyBatch may make several passes, sets their ordinals, and removes
+// the discarded ones. Those use up their ordinals, because release 0.5.0 publishes them, and a cursor is valid on every host.
 func (e *Emitter) numberEvents() {
 	slices.SortStableFunc(e.events, func(a, b Event) int { return cmp.Compare(a.Cursor.Index, b.Cursor.Index) })
-	var previous Cursor
-	for i := range e.events {
-		cursor := &e.events[i].Cursor
-		if cursor.Ordinal = 1; cursor.Index == previous.Index {
-			cursor.Ordinal = previous.Ordinal + 1
+	var last Cursor
+	var keptCount, entryStart int
+	for _, event := range e.events {
+		if event.Cursor.Index != last.Index {
+			last, entryStart = Cursor{Index: event.Cursor.Index}, keptCount
 		}
-		previous = *cursor
+		if event.Kind != KindChange {
+			keptCount = entryStart
+			continue
+		}
+		last.Ordinal++
+		event.Cursor.Ordinal = last.Ordinal
+		e.events[keptCount] = event
+		keptCount++
 	}
+	e.events = slices.Delete(e.events, keptCount, len(e.events))
 }
 
 // maxIdleEventCapacity bounds the array that an Emitter keeps after a large batch.
