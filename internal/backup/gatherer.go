@@ -50,15 +50,18 @@ func Gather(ctx context.Context, config Config, groups []Group, output io.Writer
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // it ends the open answers
 	g := &Gatherer{config: config}
-	plan, err := g.planGroups(ctx, groups)
+	plan, destroyedIDs, err := g.planGroups(ctx, groups)
 	if err != nil {
 		return err
 	}
 	header := config.Header
-	for i := range plan {
-		header.Groups = append(header.Groups, plan[i].ListedGroup)
+	for i := range groups {
+		header.Groups = append(header.Groups, groups[i].ListedGroup)
 	}
 	writer := storage.NewBackupWriter(output, header)
+	for _, id := range destroyedIDs { // they stay listed, or a restored cluster would take their ids for unused
+		err = writer.RecordDestruction(id)
+	}
 	getPart := func(start int) []plannedGroup {
 		return plan[min(start, len(plan)):min(start+maxBatchGroups, len(plan))]
 	}
@@ -88,8 +91,9 @@ func (g *Gatherer) copyGroups(ctx context.Context, groups []plannedGroup, writer
 	return nil
 }
 
-func (g *Gatherer) planGroups(ctx context.Context, groups []Group) ([]plannedGroup, error) {
-	plan := make([]plannedGroup, len(groups))
+// planGroups chooses a source for each of groups, except for those that have been destroyed meanwhile.
+func (g *Gatherer) planGroups(ctx context.Context, groups []Group) (plan []plannedGroup, destroyedIDs []wire.GroupID, err error) {
+	plan = make([]plannedGroup, len(groups))
 	for i := range groups {
 		plan[i].Group = groups[i]
 	}
@@ -115,10 +119,16 @@ func (g *Gatherer) planGroups(ctx context.Context, groups []Group) ([]plannedGro
 		})
 	}
 	if err := probes.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	plan = slices.DeleteFunc(plan, func(group plannedGroup) bool { return errors.Is(group.err, ErrDestroyed) })
-	return plan, g.describeMissingGroups(plan)
+	isDestroyed := func(group plannedGroup) bool { return errors.Is(group.err, ErrDestroyed) }
+	for i := range plan {
+		if isDestroyed(plan[i]) {
+			destroyedIDs = append(destroyedIDs, plan[i].ID)
+		}
+	}
+	plan = slices.DeleteFunc(plan, isDestroyed)
+	return plan, destroyedIDs, g.describeMissingGroups(plan)
 }
 
 func (g *Gatherer) describeMissingGroups(plan []plannedGroup) error {

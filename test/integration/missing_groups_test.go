@@ -80,3 +80,23 @@ func TestCatalogWithoutACopyCreatesGroupsOnlyOnRequest(t *testing.T) {
 		restored.expectCommands(1, 2, "first")
 	})
 }
+
+// The backup waits for the only voter of group 2, and then finds that the group has been destroyed.
+func TestGroupThatIsDestroyedBeforeABackupHasItsSourceIsNotCreatedAgain(t *testing.T) {
+	runDeployment(t, 4, placement{1: {1, 2, 3}, 2: {4}}, func(c *directoryCluster) {
+		c.partitionHosts(listHosts(1, 3), []hostID{4})
+		time.Sleep(recoveryBound)
+		var backup bytes.Buffer
+		backupErrors := make(chan error, 1)
+		go func() { backupErrors <- getError(c.hosts[1].Backup(c.Context(), &backup, termraft.BackupOptions{})) }()
+		time.Sleep(electionTimeout / 2)
+		c.checkError(c.hosts[1].ForceDestroyGroup(c.newContext(), 2))
+		c.checkError(<-backupErrors)
+
+		restored := newDirectoryCluster(c.T, "restored", 1, 2)
+		c.checkError(restored.restoreHost(1, backup.Bytes()))
+		restored.startHosts(1)
+		restored.expectMissingGroup(1, 2)
+		restored.expectCommands(1, 1, "first")
+	})
+}
