@@ -121,6 +121,7 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	a.isDeclaredLost, a.isDecommissioned = a.stored.IsDeclaredLost, a.stored.IsDecommissioned
 	a.publishExclusion() // before the program can start a group
 	a.haltBesideSecondCluster()
+	a.raiseTermBound(a.stored.TermBound) // that of an offline command has no Since
 	if stored.WasIntactFormat1 && a.stored.IsNew {
 		a.registry.Update(func(content *identity.Content) { content.IsFromFormat1 = true })
 	}

@@ -16,6 +16,8 @@ type message struct {
 	// Every message says which catalog its sender knows, with the addresses of its members.
 	Catalog   catalogstate.Members   `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
+	// TermBound is the sender's. A host of release 0.5.0 ignores it.
+	TermBound identity.TermBound `json:"term_bound,omitzero"`
 
 	// IsNew is identity.Content.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
 	IsNew             bool `json:"new_directory,omitempty"`
@@ -58,6 +60,7 @@ type message struct {
 
 func (a *Agent) send(host wire.HostID, m *message) {
 	m.Catalog = a.stored.Catalog
+	m.TermBound = a.stored.TermBound
 	m.IsNew = a.stored.IsNew
 	m.HasRestoredGroups = a.client.hasRestoredGroups && a.client.isCollectingHostReports
 	if host == a.self {
@@ -155,6 +158,7 @@ func (a *Agent) receiveMessage(received loop.CatalogMessage) {
 	if a.isInitialized() && received.Incarnation != 0 {
 		a.learnCatalog(&m.Catalog)
 		a.learnRestoredGroups(&m)
+		a.raiseTermBound(m.TermBound)
 	}
 	if !a.isInitialized() && received.Incarnation != 0 {
 		a.collectJoinEvidence(received.Peer, received.Incarnation, &m)

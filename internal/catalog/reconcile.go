@@ -224,8 +224,10 @@ func (a *Agent) findMissingEnrollment(r *replica) *catalogstate.Enrollment {
 	if r.summary.Group != nil {
 		enrollment.VoterCount = r.summary.Group.VoterCount
 	}
+	now := a.environment.GetUnixMicroseconds()
+	enrollment.MinTerm = a.stored.TermBound.GetMinTerm(now)
 	if catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
-		enrollment.MinTerm = max(a.environment.GetUnixMicroseconds(), r.summary.EmptyTerm+storage.RecoveryIncrement)
+		enrollment.MinTerm = max(enrollment.MinTerm, now, r.summary.EmptyTerm+storage.RecoveryIncrement)
 	}
 	return enrollment
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
@@ -105,6 +106,13 @@ func PlanRecovery(options RecoveryOptions) (*Plan, error) {
 		return nil, err
 	}
 	hasOtherSkippedHosts, err := identity.RecordSkippedHosts(&state, options.SkippedHosts)
+	if err != nil {
+		return nil, err
+	}
+	minTerm, err := storage.ComputeRecoveryTerm(0, time.Time{}, options.UsedTerm)
+	if err == nil {
+		err = identity.RecordTermBound(&state, minTerm)
+	}
 	if err != nil {
 		return nil, err
 	}

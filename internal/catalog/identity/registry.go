@@ -99,6 +99,7 @@ type Content struct {
 	// HasUnlistedGroups says that those backups do not list every used group id.
 	HasUnlistedGroups bool               `json:"unlisted_groups,omitempty"`
 	RestoreComparison *RestoreComparison `json:"restore_comparison,omitempty"`
+	TermBound         TermBound          `json:"term_bound,omitzero"`
 	// Address is the one that the last run announced, and ListenAddress is its RegistryConfig.ListenAddress.
 	Address       string `json:"address,omitempty"`
 	ListenAddress string `json:"listen_address,omitempty"`

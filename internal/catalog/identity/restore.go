@@ -29,7 +29,7 @@ func EncodeRestoredRegistry(host wire.HostID, groups []storage.BackupGroup, omis
 
 // storeOmissions adds to a restored registry what its backups say about the groups that they lack.
 func (c *Content) storeOmissions(omissions storage.Omissions) {
-	c.HasUnlistedGroups = omissions.IsIncomplete
+	c.HasUnlistedGroups, c.TermBound = omissions.IsIncomplete, TermBound{Term: omissions.MinTerm}
 	for _, id := range omissions.Groups {
 		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{
 			Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true,

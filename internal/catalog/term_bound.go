@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"cmp"
+
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
+)
+
+// Every message carries its sender's identity.TermBound, and a host enrolls only after an answer of the catalog. So the
+// bound of a host that has begun the catalog reaches each host before its first enrollment.
+
+// raiseTermBound stores bound, if that supersedes this host's. It sets the Since of a bound that has none.
+func (a *Agent) raiseTermBound(bound identity.TermBound) {
+	if bound.Term == 0 {
+		return
+	}
+	bound.Since = cmp.Or(bound.Since, a.environment.GetUnixMicroseconds())
+	if bound.Supersedes(a.stored.TermBound) {
+		a.registry.Update(func(content *identity.Content) { content.TermBound = bound })
+	}
+}

@@ -1,0 +1,94 @@
+package termraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+)
+
+// getTermAheadOfClock returns a term like those after a restore on a machine whose clock was a day ahead.
+func getTermAheadOfClock() uint64 { return uint64(time.Now().Add(24 * time.Hour).UnixMicro()) }
+
+// expectGroupTermAbove commits a command in group id through host, and returns its term, which must exceed usedTerm.
+func (c *directoryCluster) expectGroupTermAbove(host hostID, id groupID, usedTerm uint64) uint64 {
+	c.Helper()
+	time.Sleep(recoveryBound)
+	term := c.commitCommand(host, id, "fenced").Term
+	expectTrue(c.T, term > usedTerm, "group %d has term %d, expected one above %d", id, term, usedTerm)
+	return term
+}
+
+// Only host 1 is restored. The other hosts begin empty, so they have the bound from its messages alone.
+func TestGroupsThatAreCreatedAfterARestoreExceedUsedTerm(t *testing.T) {
+	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		restored, err := restoreWithUsedTerm(c.T, "restored", c.takeBackup(1, termraft.BackupOptions{}), usedTerm)
+		c.checkError(err)
+		restored.startHosts(1)
+		restored.waitForVoters(1)
+		restored.hostIDs, restored.groupCount, restored.usesCallback = listHosts(1, 3), 0, true
+		restored.startHosts(2, 3)
+		restored.waitForVoters(2, 3)
+		restored.createGroup(2, 2, 2)
+		restored.expectGroupTermAbove(2, 2, usedTerm)
+		restored.startGroup(3, 3, []hostID{3})
+		restored.expectGroupTermAbove(3, 3, usedTerm)
+	})
+}
+
+// recoverFirstHost continues the cluster from host 1, and starts hosts 2 and 3 on empty disks.
+func (c *directoryCluster) recoverFirstHost(usedTerm uint64) {
+	c.Helper()
+	c.stopAllHosts()
+	c.wipeHosts(2, 3)
+	_, err := termraft.RecoverDataDir(termraft.RecoveryOptions{
+		DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: listHosts(2, 3), UsedTerm: usedTerm,
+	})
+	c.checkError(err)
+	c.startHosts(1)
+	time.Sleep(recoveryBound)
+	c.startHosts(2, 3)
+	time.Sleep(2 * recoveryBound)
+}
+
+func TestGroupThatIsCreatedAfterARecoveryExceedsUsedTerm(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		c.usesCallback = true
+		c.recoverFirstHost(usedTerm)
+		c.createGroup(2, 2, 2, 3)
+		c.expectGroupTermAbove(2, 2, usedTerm)
+	})
+}
+
+func TestGroupWhoseLossIsAcceptedAfterARecoveryExceedsUsedTerm(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}, 2: {2, 3}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		c.recoverFirstHost(usedTerm)
+		c.stopHosts(2)
+		c.checkError(termraft.AcceptDataLossFS(c.disks[2], c.getDataDir(2)))
+		c.startHosts(2)
+		time.Sleep(recoveryBound)
+		c.expectGroupTermAbove(2, 2, usedTerm)
+	})
+}
+
+// Host 1 has the only surviving copy of the catalog, which lacks group 3. A rebuild takes no UsedTerm.
+func TestGroupThatARebuiltCatalogHasForgottenReusesNoTermAheadOfTheClock(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		c.usesCallback = true
+		c.recoverFirstHost(usedTerm)
+		c.stopHosts(1)
+		time.Sleep(recoveryBound)
+		c.createGroup(2, 3, 2, 3)
+		usedTerm = c.expectGroupTermAbove(2, 3, usedTerm)
+
+		c.wipeHosts(2, 3)
+		c.startHosts(1)
+		c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), 2, 3))
+		c.checkError(c.requestGroup(1, 3, 1))
+		c.expectGroupTermAbove(1, 3, usedTerm)
+	})
+}
