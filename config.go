@@ -137,9 +137,9 @@ type Config struct {
 	// DisableLeaderBalancing stops the host from moving leaderships to hosts that have fewer, and from handing over its
 	// groups when its links or its disk are much slower than its peers'.
 	DisableLeaderBalancing bool
-	// SealEveryWrite writes every batch of the log twice, so that no committed entry is lost if several hosts each find
-	// their last write damaged after a power loss. By default that holds for one host, and a busy host writes half as many
-	// bytes; see docs/promises.md and journal/one-synced-write.md. Set it on all hosts if their disks can fail together.
+	// SealEveryWrite writes every batch of the log twice, so that no committed entry is lost even if all hosts find their
+	// last write damaged after a power loss. By default that holds for any minority of a group's voters, and a busy host
+	// writes half as many bytes; see docs/promises.md. Set it on all hosts if a majority of their disks can fail together.
 	SealEveryWrite bool
 	// DisableRelays keeps this host from routing around a dead link through a third host, and from relaying for others.
 	DisableRelays bool

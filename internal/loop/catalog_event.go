@@ -59,8 +59,8 @@ type StoreRegistry struct {
 	Data        []byte
 	Revision    uint64
 	Stamp       wire.CatalogStamp
-	// IsProtocol6Finalized says that the minimum protocol version in Data is at least 6.
-	IsProtocol6Finalized bool
+	// These say that the minimum protocol version in Data is at least 6, and at least 7.
+	IsProtocol6Finalized, IsProtocol7Finalized bool
 }
 
 func (event StoreRegistry) handle(l *Loop) {
@@ -69,6 +69,7 @@ func (event StoreRegistry) handle(l *Loop) {
 	}
 	l.peers.SetRegistry(event.Data, event.Revision)
 	l.cluster.stamp = event.Stamp
+	l.environment.IsProtocol7Finalized = event.IsProtocol7Finalized
 	if event.IsProtocol6Finalized {
 		l.peers.FinalizeProtocol6()
 	}

@@ -2,11 +2,13 @@ package main
 
 var sealDefects = []defect{
 	// The commit rule.
-	{"fast quorum is a majority", "raft/quorum.go", "(voterCount/2 + 1) + 2", "(voterCount/2 + 1) + 1"},
+	{"fast quorum is a majority", "raft/quorum.go", "storedIndexes[0]", "storedIndexes[(len(voters)-1)/2]"},
+	{"fast quorum is four of five", "raft/quorum.go", "storedIndexes[0]", "storedIndexes[len(voters)/5]"},
+	{"fast quorum of a batch is four of five", "raft/quorum.go", "2*majoritySize - 1", "majoritySize + 1"},
 	{"unsealed response counts as sealed", "raft/replication.go", "if !m.IsUnsealed {", "if true {"},
 	{"unsealed batch counts as sealed", "raft/stream_commit.go", "f.canApply, IsUnsealed: m.IsUnsealed}", "f.canApply}"},
 	{"leader's unsealed write counts as sealed", "raft/commit.go", "if !r.environment.HasUnsealedWrite() {", "if true {"},
-	{"origin commits with an unsealed majority", "raft/early_commit.go", "b.early.quorum+1", "b.early.quorum"},
+	{"origin commits with an unsealed majority", "raft/early_commit.go", "getFastQuorumSize(b.early.quorum)", "b.early.quorum"},
 	{"origin counts an unsealed report as sealed", "raft/early_commit.go", "; !report.IsUnsealed {", "; true {"},
 	{"leader reports an unwritten batch", "raft/early_commit.go", "slices.ContainsFunc(b.records, sentRecord.isUnwritten)", "false"},
 
@@ -18,7 +20,9 @@ var sealDefects = []defect{
 	// What is sealed.
 	{"vote is unsealed", "wal/batch.go", "state.HasFields(), true", "state.HasFields(), b.needsSeal"},
 	{"snapshot file is deleted before a seal", "loop/seal.go", " || r.raft.GetSnapshot().File != 0", ""},
-	{"write is unsealed before the finalization", "raft/seal.go", "!e.IsProtocol6Finalized || ", ""},
+	{"write is unsealed before the finalization", "raft/seal.go", "!e.IsProtocol6Finalized || !e.IsProtocol7Finalized || ", ""},
+	{"write is unsealed beside protocol 6", "raft/seal.go", "!e.IsProtocol7Finalized || ", ""},
+	{"origin of protocol 6 commits with four of five", "raft/early_commit.go", "b.quorumCount > 1 && !e.IsProtocol7Finalized", "false"},
 	{"host of a sole voter omits seals", "raft/seal.go", " || e.sealing.soleVoterCount > 0", ""},
 
 	// Progress.

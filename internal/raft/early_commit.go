@@ -8,7 +8,7 @@ import (
 
 // A host that has forwarded an entry need not wait for the leader to learn that it is committed. The leader names such
 // origins after the batch. Each follower sends them a copy of its acknowledgement, and the leader reports its own write. An
-// origin commits a record once a majority has sealed it, or one more voter has stored it. That takes three message delays
+// origin commits a record once a majority has sealed it, or all voters have stored it. That takes three message delays
 // instead of four.
 //
 // It is the leader's own commit rule. A follower acknowledges a record only if its log ends just before it, in the
@@ -32,6 +32,9 @@ type earlyCommit struct {
 func (e *Environment) announceOrigins(b *sentBatch) {
 	// The recipients must be enough for a majority, since the leader does not always report its own write.
 	if e.DisableEarlyCommit || b.awaitedBy == 0 || b.quorumCount >= len(b.links) {
+		return
+	}
+	if b.quorumCount > 1 && !e.IsProtocol7Finalized { // an origin of protocol version 6 would commit with four unsealed voters of five
 		return
 	}
 	m := wire.BatchOrigins{Number: b.number, Quorum: uint8(b.quorumCount + 1), Hosts: e.sender.origins[:0]}
@@ -125,8 +128,7 @@ func (e *Environment) countAcknowledgement(b *receivedBatch, report *wire.BatchS
 			if record.storedCount++; !report.IsUnsealed {
 				record.sealedCount++
 			}
-			// One more than a majority is a fast quorum.
-			if int(record.sealedCount) == b.early.quorum || int(record.storedCount) == b.early.quorum+1 {
+			if int(record.sealedCount) == b.early.quorum || int(record.storedCount) == getFastQuorumSize(b.early.quorum) {
 				record.markCommitted()
 				hasCommitted = true
 				if b.isOwn() {

@@ -62,7 +62,7 @@ type chainedEntry struct {
 func (r *Replica) canLeaderEnterFastPath() bool {
 	l := r.leadership
 	s := &l.streaming
-	// With an even number of voters, a fast quorum is not one more than a majority.
+	// With an even number of voters, getFastQuorumSize is more than all of them.
 	if s.offered != r.log.last || s.voters == 0 || l.voterCount%2 == 0 || !r.IsServingLeader() {
 		return false
 	}

@@ -53,17 +53,16 @@ func computeHalfIndexes(voters []wire.Member, getIndexes func(wire.Member) (stor
 	}
 	slices.Sort(storedIndexes)
 	slices.Sort(sealedIndexes)
-	if surplusCount := len(voters) - getFastQuorumSize(len(voters)); surplusCount >= 0 {
-		indexes.fast = storedIndexes[surplusCount]
+	if len(voters) > 1 { // no other host could replace what a sole voter loses
+		indexes.fast = storedIndexes[0]
 	}
 	indexes.majority = storedIndexes[(len(voters)-1)/2]
 	indexes.committable = max(indexes.fast, sealedIndexes[(len(voters)-1)/2])
 	return indexes
 }
 
-// getFastQuorumSize returns the least number of voters of which every majority has two: 3 of 3 or 4, and 4 of 5. A sole
-// voter has no fast quorum.
-func getFastQuorumSize(voterCount int) int { return voterCount - (voterCount/2 + 1) + 2 }
+// getFastQuorumSize returns the most voters of which majoritySize are a majority. A batch does not state their exact number.
+func getFastQuorumSize(majoritySize int) int { return 2*majoritySize - 1 }
 
 // hasQuorum reports whether a quorum of the voters satisfies predicate.
 func hasQuorum(membership *wire.Membership, predicate func(wire.Member) bool) bool {

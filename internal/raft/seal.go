@@ -11,10 +11,11 @@ import (
 // A host seals a write by syncing a second record of it, which also covers all earlier writes. Damage to an unsealed
 // write can look like a torn one after a power loss, so that its host forgets an acknowledgement and keeps its votes.
 //
-// An entry therefore commits once a majority has sealed it, or once a fast quorum has stored it. A fast quorum less any one
-// voter meets every majority. The two counts are never mixed. While fast quorums answer in time, hosts seal only a few
-// writes a second. Otherwise the leader asks its voters to seal every write for a while. Safety depends only on the flag
-// in each acknowledgement, and not on those requests. See journal/one-synced-write.md and spec/commit.pml.
+// An entry therefore commits once a majority has sealed it, or once a fast quorum, which is all voters, has stored it. Every
+// majority then has a voter that keeps the entry, whichever minority forgets its unsealed writes. The two counts are never mixed.
+// While fast quorums answer in time, hosts seal only a few writes a second. Otherwise the leader asks its voters to seal every
+// write for a while. Safety depends only on the flag in each acknowledgement, and not on those requests. See
+// journal/fast-quorum-of-all-voters.md and spec/commit.pml.
 
 // sealing is a host's part of this.
 type sealing struct {
@@ -59,8 +60,9 @@ func (e *Environment) MustSeal() bool {
 }
 
 // NeedsCopies reports whether the host seals whatever its leaders ask, and should be able to repair its last write itself.
+// A leader of protocol version 6 takes four of five voters for a fast quorum.
 func (e *Environment) NeedsCopies() bool {
-	return !e.IsProtocol6Finalized || e.sealing.soleVoterCount > 0
+	return !e.IsProtocol6Finalized || !e.IsProtocol7Finalized || e.sealing.soleVoterCount > 0
 }
 
 // IsSealAwaited reports whether a commit waits for a sealed write.
@@ -152,7 +154,7 @@ func (e *Environment) CheckFastQuorums() {
 func (e *Environment) lacksFastQuorum(w *quorumWatch) bool {
 	if w.replica == nil {
 		b := e.sender.findBatch(w.batchNumber)
-		return b != nil && b.countCopies() <= b.quorumCount+1
+		return b != nil && b.countCopies() < getFastQuorumSize(b.quorumCount+1)
 	}
 	return w.isCurrent() && w.leadership.sealing.fastIndex < w.last && w.replica.computeQuorumIndexes().fast < w.last
 }
@@ -206,7 +208,7 @@ func (r *Replica) repeatSealRequests() {
 	}
 }
 
-// canReachFastQuorum reports whether enough voters get the leader's entries as they are appended.
+// canReachFastQuorum reports whether all voters get the leader's entries as they are appended.
 func (r *Replica) canReachFastQuorum() bool {
 	return computeQuorumIndexes(r.membership, func(voter wire.Member) (stored, sealed uint64) {
 		f := r.leadership.findVoter(voter)

@@ -44,8 +44,8 @@ type sentBatch struct {
 	// answers has one bit for each of links. quorumCount of them, and the leader's own write, should commit all records.
 	answers     uint64
 	quorumCount int
-	// hasUnsealedAnswer says that a fast quorum may be needed, which has one more answer. majorityAt starts the wait for it,
-	// or for the seals that replace it.
+	// hasUnsealedAnswer says that a fast quorum may be needed. majorityAt starts the wait for it, or for the seals that
+	// replace it.
 	hasUnsealedAnswer bool
 	majorityAt        time.Duration
 	// awaitedBy has the bit of each of links that has forwarded one of the entries.
@@ -190,7 +190,7 @@ func (e *Environment) isDecided(b *sentBatch) bool {
 	}
 	b.majorityAt = cmp.Or(b.majorityAt, e.Now)
 	needsFastQuorum := b.hasUnsealedAnswer || e.HasUnsealedWrite()
-	return !needsFastQuorum || answerCount > b.quorumCount+1 || e.Now >= b.majorityAt+lateSealingFactor*e.FastQuorumTimeout
+	return !needsFastQuorum || answerCount >= getFastQuorumSize(b.quorumCount+1) || e.Now >= b.majorityAt+lateSealingFactor*e.FastQuorumTimeout
 }
 
 // ReportCommits sends the commit reports that are due. It follows the flushes of every step.

@@ -274,7 +274,7 @@ func (r *replica) checkFirstCommit(commit, previous uint64) {
 }
 
 // survivesTailLoss reports whether a majority of voters has synced the entry at index, and every majority would still hold
-// it after the loss of any one voter's unsealed frames.
+// it after any minority of them has lost its unsealed frames.
 func (g *groupRecord) survivesTailLoss(voters []wire.Member, term, index uint64) bool {
 	storedCount, sealedCount := 0, 0
 	for _, voter := range voters {
@@ -284,7 +284,7 @@ func (g *groupRecord) survivesTailLoss(voters []wire.Member, term, index uint64)
 			storedCount++
 		}
 	}
-	return 2*storedCount > len(voters) && 2*max(sealedCount, storedCount-1) >= len(voters)
+	return 2*storedCount > len(voters) && 2*max(sealedCount, storedCount-(len(voters)-1)/2) >= len(voters)
 }
 
 // hasEarlyQuorum reports whether a follower may be the first to commit index, whose entry has term: a majority must have

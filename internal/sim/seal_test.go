@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -9,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -78,10 +81,12 @@ func TestBusyHostSealsFewWritesAndItsLastOne(t *testing.T) {
 		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(200) })
 		s.require(sealedCount < totalCount/4, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
 		s.waitForUnsealedWrites()
-		s.runFor(electionTimeout/10 + commitDelay)
-		for _, h := range s.hosts {
-			s.require(len(h.disk.tail.frames) == 0, "host %d has unsealed frames after a heartbeat interval", h.id)
-		}
+		// The tick after the seal may write the peers' watermarks, which starts another unsealed tail.
+		unsealedHosts := slices.Clone(s.hosts)
+		s.waitUntil(electionTimeout/10+commitDelay, "a seal on every host", func() bool {
+			unsealedHosts = slices.DeleteFunc(unsealedHosts, func(h *host) bool { return len(h.disk.tail.frames) == 0 })
+			return len(unsealedHosts) == 0
+		})
 	})
 }
 
@@ -93,24 +98,41 @@ func TestEntryOfABareMajoritySurvivesALostTail(t *testing.T) {
 		c := s.getReplica(origin).propose(0)
 		s.waitUntil(2*commitDelay, "the result", c.request.IsDone)
 		s.waitForSuccess(c)
-		s.loseTailAndElect(3, 4, 5)
+		s.loseTailsAndElect(1, 3, 4, 5)
 	})
 }
 
-func TestEntryOfAFastQuorumSurvivesALostTail(t *testing.T) {
-	runBatchScript(t, getBatchSettings(5), func(s *script) {
-		s.waitForUnsealedWrites()
-		s.partition([]wire.HostID{1, 2, 3, 4}, []wire.HostID{5})
-		s.commitEntries(1, 1)
-		s.require(len(s.getHost(3).disk.tail.frames) > 0, "host 3 has sealed the entry")
-		s.loseTailAndElect(3, 4, 5)
-	})
+// The last voter misses the entry or not. The largest minority then loses its tails, and elects a leader with that voter.
+func TestEntrySurvivesTheLostTailsOfAMinority(t *testing.T) {
+	for voterCount, survivors := range map[int][]wire.HostID{3: {1, 3}, 4: {1, 3, 4}, 5: {1, 2, 5}, 6: {1, 2, 5, 6}, 7: {1, 2, 3, 7}} {
+		for _, isMissed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d voters, missed %v", voterCount, isMissed), func(t *testing.T) {
+				origins := map[string]wire.HostID{"leader": 1, "follower": 2}
+				runBatchVariants(t, getBatchSettings(voterCount), origins, func(s *script, origin wire.HostID) {
+					s.waitForUnsealedWrites()
+					if isMissed {
+						s.getHost(wire.HostID(voterCount)).stallDisk(electionTimeout / 4)
+					}
+					c := s.getReplica(origin).propose(0)
+					s.waitUntil(2*commitDelay, "the result", c.request.IsDone)
+					s.waitForSuccess(c)
+					for count := 0; !isMissed && len(s.getHost(1).disk.tail.frames) == 0; count++ {
+						s.require(count < 100, "host 1 seals every entry")
+						s.commitEntries(origin, 1)
+					}
+					s.loseTailsAndElect((voterCount-1)/2, survivors...)
+				})
+			})
+		}
+	}
 }
 
-// loseTailAndElect cuts all power, and lets survivors return first. The first of them has lost its unsealed frames.
-func (s *script) loseTailAndElect(survivors ...wire.HostID) {
+// loseTailsAndElect cuts all power, and lets survivors return first. The first lossCount of them have lost their unsealed frames.
+func (s *script) loseTailsAndElect(lossCount int, survivors ...wire.HostID) {
 	term := s.getRaft(1).GetTerm()
-	s.getHost(survivors[0]).loseUnsealedTail(0)
+	for _, id := range survivors[:lossCount] {
+		s.getHost(id).loseUnsealedTail(0)
+	}
 	for _, h := range s.hosts {
 		h.disk.memory.Crash(nil)
 		h.crash(true)
@@ -142,6 +164,7 @@ func TestBareMajoritySealsEveryWriteUntilTheOthersReturn(t *testing.T) {
 		s.require(sealedCount == totalCount && requestCount < 20,
 			"host 2 has sealed %d of %d writes after %d requests", sealedCount, totalCount, requestCount)
 		s.getHost(4).start()
+		s.getHost(5).start()
 		s.runFor(3 * electionTimeout)
 		s.waitForUnsealedWrites()
 	})
@@ -186,6 +209,35 @@ func TestHostSealsEveryWriteUntilTheUpgradeIsFinalized(t *testing.T) {
 		s.startBatches()
 		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(50) })
 		s.require(sealedCount == totalCount, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
+	})
+}
+
+func TestHostSealsEveryWriteIfConfigured(t *testing.T) {
+	settings := getBatchSettings(3)
+	settings.sealsEveryWrite = true
+	runBatchScript(t, settings, func(s *script) {
+		s.commitBatches(50)
+		s.require(s.report.Counts["unsealed write"] == 0, "%d writes have synced only one file", s.report.Counts["unsealed write"])
+	})
+}
+
+// A host of protocol version 6 takes four of five voters for a fast quorum, as a leader and as an origin.
+func TestHostGivesProtocol6NoUnsealedWriteAndNoOrigin(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		for _, id := range []wire.HostID{1, 2} {
+			s.getHost(id).process.runner.registry.Update(func(content *identity.Content) {
+				content.MinProtocolVersion = catalogstate.Protocol6Rules
+			})
+			s.getHost(id).process.runner.Wake()
+		}
+		s.runFor(commitDelay)
+		defer s.observeMessages(func(m message) { s.require(m.Kind != wire.KindBatchOrigins, "host 1 has named an origin") }).stop()
+		totalCount, sealedCount := s.countWrites(2, func() {
+			for range 10 {
+				s.commitEntries(2, 1)
+			}
+		})
+		s.require(totalCount > 0 && sealedCount == totalCount, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
 	})
 }
 

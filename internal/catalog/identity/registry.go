@@ -280,6 +280,7 @@ func (r *Registry) EncodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 	return loop.StoreRegistry{
 		Data: catalogstate.EncodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
 		IsProtocol6Finalized: r.content.MinProtocolVersion >= catalogstate.Protocol6Rules,
+		IsProtocol7Finalized: r.content.MinProtocolVersion >= catalogstate.Protocol7Rules,
 	}, true
 }
 
