@@ -3,6 +3,7 @@ package termraft
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
@@ -47,6 +48,7 @@ func openHost(config *Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{config: *config}
+	h.config.Peers, h.config.Metadata = maps.Clone(config.Peers), maps.Clone(config.Metadata)
 	core, err := host.Open(h.newCoreConfig())
 	if err != nil {
 		return nil, err

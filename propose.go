@@ -53,8 +53,18 @@ func (g *Group) ReadBarrierAsync() *Future {
 	return g.submit(future)
 }
 
-// ReadBarrierAtAsync replaces [Group.ReadBarrierAsync] for a read that need only see the entry at index, such as the caller's
-// last proposal. It sends no message if this replica has applied that, and is a read barrier otherwise.
+// ReadBarrierAfterAsync replaces [Group.ReadBarrierAsync] for a read that need only see the proposal whose [Result] had index
+// and term, on any replica. It sends no message if this replica has applied that entry. It is a read barrier otherwise, and
+// if term is 0. Indexes repeat after a group is recovered or created again, but terms do not.
+func (g *Group) ReadBarrierAfterAsync(index, term uint64) *Future {
+	if term == 0 || g.handle.ApplyTerm.Load() < term {
+		return g.ReadBarrierAsync()
+	}
+	return g.ReadBarrierAtAsync(index)
+}
+
+// ReadBarrierAtAsync is [Group.ReadBarrierAfterAsync] for an index that a call on this Group has returned. It sends no message
+// if this replica has applied that index, and is a read barrier otherwise.
 func (g *Group) ReadBarrierAtAsync(index uint64) *Future {
 	appliedIndex := g.handle.AppliedIndex.Load()
 	if appliedIndex < max(index, 1) {

@@ -103,6 +103,13 @@ type pendingAttempt struct {
 	sequence uint64
 }
 
+// unsentAttempt waits for the handshake of its connection. Its call may end first, after which the caller may reuse
+// Request.Data, so data is a copy.
+type unsentAttempt struct {
+	id   uint64
+	data []byte
+}
+
 // sentAttempt locates a pendingAttempt.
 type sentAttempt struct {
 	connection *clientConnection
@@ -196,22 +203,25 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 		call.sentAttempts = append(call.sentAttempts, sentAttempt{connection, c.lastAttemptID})
 	}
 	if connection.isEstablished {
-		c.encodeAttempt(connection, c.lastAttemptID, now)
+		c.encodeAttempt(connection, c.lastAttemptID, call.request.Data, now)
+	} else {
+		connection.unsent = append(connection.unsent, unsentAttempt{c.lastAttemptID, slices.Clone(call.request.Data)})
 	}
 }
 
 // encodeAttempt follows the handshake, which says what the host understands.
-func (c *Client) encodeAttempt(connection *clientConnection, id uint64, now time.Time) {
+func (c *Client) encodeAttempt(connection *clientConnection, id uint64, data []byte, now time.Time) {
 	attempt := connection.attempts[id]
 	call := attempt.call
-	if len(call.request.Data) > chunkBytes {
+	if len(data) > chunkBytes {
 		connection.addRequest(&wireRequest{id: progressRequestID, opcode: opcodeReportProgress})
 	}
 	request := wireRequest{
-		id: id, group: call.request.Group, opcode: call.opcode, data: call.request.Data, client: attempt.client, sequence: attempt.sequence,
+		id: id, group: call.request.Group, opcode: call.opcode, data: data, client: attempt.client, sequence: attempt.sequence,
 	}
 	if connection.features&featureOptions != 0 && call.opcode.isRead() {
-		if request.options.minIndex = call.request.MinIndex; !call.deadline.IsZero() {
+		request.options.minIndex, request.options.minTerm = call.request.MinIndex, call.request.MinTerm
+		if !call.deadline.IsZero() {
 			request.options.timeout = max(call.deadline.Sub(now), 1)
 		}
 	}
@@ -301,8 +311,8 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	if cause == nil {
 		cause = call.lastErr
-		// One host's lack of a replica says nothing about a group that is known to exist.
-		if errors.Is(cause, ErrGroupNotFound) && call.route.isKnownToExist() {
+		// One host's lack of a replica says nothing about the group.
+		if errors.Is(cause, ErrGroupNotFound) && !c.isGroupMissing(call) {
 			cause = termraft.ErrTimeout
 		}
 	}

@@ -28,6 +28,7 @@ type clientConnection struct {
 
 	sendBuffer    []byte
 	attempts      map[uint64]pendingAttempt
+	unsent        []unsentAttempt
 	isEstablished bool  // false guarantees that no request was written
 	features      int64 // of the host
 	streams       map[uint64]*watchStream
@@ -359,7 +360,7 @@ func (c *Client) closeConnection(connection *clientConnection, cause error, now 
 		stream.end(cause)
 	}
 	attempts := connection.attempts
-	connection.attempts, connection.sendBuffer = nil, nil
+	connection.attempts, connection.unsent, connection.sendBuffer = nil, nil, nil
 	reply := wireReply{Reply: newFailure(termraft.NotLeader, cause)}
 	if connection.isEstablished {
 		reply.Reply = newFailure(termraft.Unknown, cause)

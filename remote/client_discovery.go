@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -86,14 +85,6 @@ func (r *route) recordLookup(err error, sentAt time.Time) {
 	} else {
 		r.missingSince, r.missingAt = time.Time{}, time.Time{}
 	}
-	if err == nil {
-		r.locatedAt = sentAt
-	}
-}
-
-// isKnownToExist reports whether the group has served or has been located, and no lookup has denied it since.
-func (r *route) isKnownToExist() bool {
-	return r.confirmedAt.After(r.missingAt) || r.locatedAt.After(r.missingAt)
 }
 
 // isGroupMissing reports whether the catalog has denied the group of call for an election timeout of the call's life.
@@ -151,9 +142,12 @@ func (c *Client) identifyHost(connection *clientConnection, reply *wireReply) er
 	target := connection.endpoint
 	target.dialErr = nil
 	connection.isEstablished, connection.features = true, int64(reply.callDuration)
-	for _, id := range slices.Sorted(maps.Keys(connection.attempts)) {
-		c.encodeAttempt(connection, id, time.Now())
+	for _, attempt := range connection.unsent {
+		if _, isPending := connection.attempts[attempt.id]; isPending {
+			c.encodeAttempt(connection, attempt.id, attempt.data, time.Now())
+		}
 	}
+	connection.unsent = nil
 	if target.host != anyHost {
 		return nil
 	}

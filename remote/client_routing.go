@@ -57,9 +57,7 @@ type route struct {
 	lookupErr         error
 	// From missingSince to missingAt, every answer to a lookup has said that the group does not exist.
 	missingSince, missingAt time.Time
-	// locatedAt is the start of the latest lookup that has succeeded.
-	locatedAt time.Time
-	refreshAt time.Time
+	refreshAt               time.Time
 }
 
 var errNoHostAnswered = fmt.Errorf("%w: no host has answered", termraft.ErrTimeout)

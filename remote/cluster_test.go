@@ -178,6 +178,15 @@ func (c *servedCluster[M]) newClient(config ClientConfig, seeds ...termraft.Host
 	return newTestClient(c.t, config)
 }
 
+// createGroupAgain creates testGroup on voters, after it was destroyed.
+func (c *testCluster) createGroupAgain(voters ...termraft.HostID) {
+	require.NoError(c.t, c.GetHost(voters[0]).CreateGroup(c.t.Context(), testGroup, termraft.Placement{Voters: voters}))
+	for _, voter := range voters {
+		_, err := c.GetHost(voter).StartGroup(termraft.GroupConfig{ID: testGroup, StateMachine: &commandList{}})
+		require.NoError(c.t, err)
+	}
+}
+
 // getCommands returns the committed commands of testGroup.
 func (c *testCluster) getCommands() []string {
 	c.WaitForReplicas(testGroup)

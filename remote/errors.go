@@ -13,7 +13,7 @@ import (
 var (
 	// ErrInvalidRequest says that the request is malformed, or that [ServerOptions].Validate has refused it.
 	ErrInvalidRequest = errors.New("invalid request")
-	// ErrGroupNotFound says that the host runs no replica of the group, or cannot name its hosts.
+	// ErrGroupNotFound says that the catalog has no such group. In an [Attempt], it may only say that the host runs no replica.
 	ErrGroupNotFound = errors.New("group not found")
 	// ErrApplication goes with Committed: Apply or Query ran, and gave an error or a value that cannot be sent.
 	ErrApplication = errors.New("application error")

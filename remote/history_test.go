@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,8 @@ func (h *historyRecorder) recordRequest(ctx context.Context, client *Client, ope
 	h.mutex.Unlock()
 	command := fmt.Append(nil, "command-", h.lastCommand.Add(1))
 	record.Response = client.Do(ctx, Request{Group: testGroup, Operation: operation, Data: command})
+	record.Request.Data = slices.Clone(command)
+	clear(command) // as a caller that reuses its buffer
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.records = append(h.records, record)

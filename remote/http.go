@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -135,6 +137,26 @@ func parseNumber(name, text string) (uint64, error) {
 	return number, nil
 }
 
+// getParameter refuses a parameter that is given twice, since either value would answer only a part of the request.
+func (c *httpCall) getParameter(name string) (value string, exists bool, err error) {
+	query, err := url.ParseQuery(c.request.URL.RawQuery)
+	if err != nil {
+		return "", false, fmt.Errorf("%w: parse the query: %w", ErrInvalidRequest, err)
+	} else if count := len(query[name]); count > 1 {
+		return "", false, fmt.Errorf("%w: the parameter %s is given %d times, expected once", ErrInvalidRequest, name, count)
+	}
+	return query.Get(name), query.Has(name), nil
+}
+
+// getNumber returns 0 for a parameter that is absent.
+func (c *httpCall) getNumber(name string) (uint64, error) {
+	text, _, err := c.getParameter(name)
+	if err != nil {
+		return 0, err
+	}
+	return parseNumber(name, text)
+}
+
 // admitRequest returns the replica for request, whose Group has the request's priority.
 func (c *httpCall) admitRequest(request *wireRequest) (Replica, error) {
 	request.group = c.groupID
@@ -164,7 +186,7 @@ func (c *httpCall) admitBody(request *wireRequest) (_ Replica, err error) {
 }
 
 func (c *httpCall) registerSession() error {
-	window, err := parseNumber("window", c.request.URL.Query().Get("window"))
+	window, err := c.getNumber("window")
 	if err != nil {
 		return err
 	}
@@ -204,8 +226,9 @@ func (c *httpCall) proposeCommand() error {
 }
 
 func (c *httpCall) runQuery() error {
-	minIndex, err := parseNumber("min_index", c.request.URL.Query().Get("min_index"))
-	if err != nil {
+	minIndex, indexErr := c.getNumber("min_index")
+	minTerm, termErr := c.getNumber("min_term")
+	if err := cmp.Or(indexErr, termErr); err != nil {
 		return err
 	}
 	request := wireRequest{opcode: opcodeRead}
@@ -224,10 +247,7 @@ func (c *httpCall) runQuery() error {
 		defer c.mutex.Unlock()
 		call.read.cancel()
 	})()
-	if minIndex != 0 {
-		return c.writeResult(&call, replica.Group.ReadBarrierAtAsync(minIndex))
-	}
-	return c.writeResult(&call, replica.Group.ReadBarrierAsync())
+	return c.writeResult(&call, replica.Group.ReadBarrierAfterAsync(minIndex, minTerm))
 }
 
 func (c *httpCall) writeResult(call *serverCall, future *termraft.Future) error {
@@ -243,6 +263,9 @@ func (c *httpCall) writeResult(call *serverCall, future *termraft.Future) error 
 	reply := c.server.buildReply(&completion)
 	if c.outcome = reply.Outcome; reply.Outcome == termraft.Committed {
 		c.writer.Header().Set("Termraft-Index", strconv.FormatUint(reply.Index, 10))
+		if reply.Term != 0 {
+			c.writer.Header().Set("Termraft-Term", strconv.FormatUint(reply.Term, 10))
+		}
 	}
 	if reply.Err != nil {
 		return reply.Err

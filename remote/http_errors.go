@@ -52,7 +52,11 @@ func (c *httpCall) writeError(err error) {
 // redirectToReplica does not forward the request, because the other host would then see this one as its caller.
 func (c *httpCall) redirectToReplica() error {
 	s := c.server
+	fetchCount := s.groupLocations.fetchCount.Load()
 	encoded, err := s.locateGroup(c.groupID, true)
+	if errors.Is(err, ErrGroupNotFound) { // the client does not retry that, so it must not be older than the request
+		encoded, err = s.groupLocations.confirmError(c.request.Context(), c.groupID, fetchCount)
+	}
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,11 +18,14 @@ import (
 const httpHeartbeatsPerTimeout = 3
 
 func (c *httpCall) parseWatch() (request watchRequest, err error) {
-	query := c.request.URL.Query()
-	if query.Has("key") == query.Has("prefix") {
+	key, hasKey, keyErr := c.getParameter("key")
+	prefix, hasPrefix, prefixErr := c.getParameter("prefix")
+	if err := cmp.Or(keyErr, prefixErr); err != nil {
+		return request, err
+	} else if hasKey == hasPrefix {
 		return request, fmt.Errorf("%w: pass either the parameter key or the parameter prefix", ErrInvalidRequest)
 	}
-	request.keys = termraft.KeySet{Key: query.Get("key") + query.Get("prefix"), IsPrefix: query.Has("prefix")}
+	request.keys = termraft.KeySet{Key: key + prefix, IsPrefix: hasPrefix}
 	if text := c.request.Header.Get("Last-Event-ID"); text != "" {
 		if err := request.cursor.UnmarshalText([]byte(text)); err != nil {
 			return request, fmt.Errorf("%w: Last-Event-ID: %w", ErrInvalidRequest, err)

@@ -176,3 +176,35 @@ func TestServerSentEventKeepsAnyBytesInsideItsData(t *testing.T) {
 		t.Errorf("the event is %q, expected %q", actual, expected)
 	}
 }
+
+func TestHTTPFindsAGroupThatWasCreatedAfterADenial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{ConfigureHost: publishHTTPAddress})
+		require.NoError(t, c.GetHost(1).DestroyGroup(t.Context(), testGroup))
+		time.Sleep(5 * time.Second)
+		h := c.startHTTPServers()
+		h.expectResponse(3, "POST 1/read", "", 404, "group_not_found")
+		c.createGroupAgain(1)
+		h.expectResponse(1, "POST 1/propose", "a", 200, "1")
+		h.expectResponse(3, "POST 1/read", "", 200, "1")
+	})
+}
+
+func TestHTTPRefusesAnAmbiguousRequest(t *testing.T) {
+	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{HostCount: 1}, func(t *testing.T, c *watchCluster) {
+		h := c.startHTTPServers()
+		for requestLine, expected := range map[string]string{
+			"GET 1/events?prefix=a/&prefix=b/":    "prefix is given 2 times",
+			"GET 1/events?key=a&key=b":            "key is given 2 times",
+			"GET 1/events?prefix=100%":            "invalid URL escape",
+			"GET 1/events?prefix=a;b":             "semicolon",
+			"POST 1/read?min_index=1&min_index=9": "min_index is given 2 times",
+			"POST 1/sessions?window=8%":           "invalid URL escape",
+		} {
+			if status, _ := h.openResponse(1, requestLine, ""); status != http.StatusBadRequest {
+				t.Fatalf("%s has the status %d, expected 400", requestLine, status)
+			}
+			h.expectResponse(1, requestLine, "", http.StatusBadRequest, expected)
+		}
+	})
+}

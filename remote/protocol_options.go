@@ -14,20 +14,21 @@ const optionsFlag = 1 << 16
 const (
 	tagTimeout = iota + 1
 	tagMinIndex
+	tagMinTerm
 )
 
 // requestOptions holds the optional fields of a request. Zero is the default of each, and is not sent.
 type requestOptions struct {
 	// timeout is the time after which the client no longer waits for the reply to a read.
-	timeout  time.Duration
-	minIndex uint64
+	timeout           time.Duration
+	minIndex, minTerm uint64
 }
 
 // appendNumbers appends the count and the options.
 func (o *requestOptions) appendNumbers(numbers []uint64) []uint64 {
 	countIndex := len(numbers)
 	numbers = append(numbers, 0)
-	for tag, value := range [...]uint64{tagTimeout: uint64(o.timeout), tagMinIndex: o.minIndex} {
+	for tag, value := range [...]uint64{tagTimeout: uint64(o.timeout), tagMinIndex: o.minIndex, tagMinTerm: o.minTerm} {
 		if value != 0 {
 			numbers = append(numbers, uint64(tag), value)
 			numbers[countIndex]++
@@ -54,6 +55,8 @@ func (o *requestOptions) decode(data []byte) ([]byte, error) {
 			o.timeout = time.Duration(min(value, math.MaxInt64))
 		case tagMinIndex:
 			o.minIndex = value
+		case tagMinTerm:
+			o.minTerm = value
 		}
 	}
 	return data, nil

@@ -53,9 +53,10 @@ type Request struct {
 	// Deadline, if set, ends the request with context.DeadlineExceeded, as that of the context of [Client.Do] does. A host
 	// drops a read whose deadline has passed.
 	Deadline time.Time
-	// MinIndex, if set, lets a replica that has applied that index answer a read without a read barrier. The read is then not
-	// linearizable, but sees the request whose [Reply].Index that was, and everything before it.
-	MinIndex uint64
+	// MinIndex and MinTerm are the Index and Term of an earlier [Reply]. A read then sees that request and everything before
+	// it. If both are set, which only a proposal's reply allows, a replica that has applied that entry answers without a read
+	// barrier, so the read is not linearizable.
+	MinIndex, MinTerm uint64
 	// Keys are those of an OperationWatch.
 	Keys termraft.KeySet
 }
@@ -90,7 +91,7 @@ type Response struct {
 }
 
 // Attempt is one transmission of a request. Attempts overlap when a host is slow, so one may end after its request is
-// done.
+// done. Request.Data is the caller's slice, which the caller may have reused by then.
 type Attempt struct {
 	Reply
 	Request Request

@@ -209,8 +209,9 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 		if request.opcode.isCancelable() {
 			call.read = c.addPendingRead(request)
 		}
-		if call.minIndex = request.options.minIndex; call.minIndex != 0 && request.opcode.isRead() {
-			c.set.completions.Add(group.ReadBarrierAtAsync(call.minIndex), call)
+		if request.opcode.isRead() {
+			call.minIndex = request.options.minIndex
+			c.set.completions.Add(group.ReadBarrierAfterAsync(call.minIndex, request.options.minTerm), call)
 		} else {
 			c.set.completions.Add(group.ReadBarrierAsync(), call)
 		}

@@ -117,11 +117,8 @@ func TestReadAtAnIndexNeedsNoMajorityAndSeesThatIndex(t *testing.T) {
 		c.WaitForReplicas(testGroup)
 		c.IsolateHost(3)
 		second := proposeCommand(t, writer, "b")
-		newReader := func() *Client {
-			return c.newClient(ClientConfig{Placement: func(termraft.GroupID) []termraft.HostID { return []termraft.HostID{3} }}, 3)
-		}
 		for index, expected := range map[uint64]string{first.Index: "1", second.Index: "2"} {
-			response := newReader().Do(t.Context(), Request{Group: testGroup, Operation: OperationRead, MinIndex: index})
+			response := c.newClientOfHost(3).Do(t.Context(), Request{Group: testGroup, Operation: OperationRead, MinIndex: index, MinTerm: first.Term})
 			if index == second.Index && errors.Is(response.Err, termraft.ErrTimeout) {
 				continue // host 3 cannot name the other hosts
 			}

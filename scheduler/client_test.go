@@ -132,13 +132,13 @@ func TestServerRefusals(t *testing.T) {
 		{cluster.addresses[2], Request{Group: testGroup, Command: valid}, termraft.ErrNotLeader, "this is host 2"},
 		{forbiddenAddress, Request{Group: testGroup, Command: valid}, access.ErrForbidden, "forbidden"},
 	} {
-		client := newTestClient(t, ClientConfig{
-			Addresses: map[termraft.HostID]string{
-				1: test.address,
-			},
-			RetryTimeout:    50 * time.Millisecond,
-			ElectionTimeout: time.Second,
-		})
+		config := ClientConfig{
+			Addresses: map[termraft.HostID]string{1: test.address}, RetryTimeout: 50 * time.Millisecond, ElectionTimeout: time.Second,
+		}
+		if errors.Is(test.expectedErr, ErrGroupNotFound) {
+			config.RetryTimeout = time.Minute // the catalog's denial ends the call after an election timeout
+		}
+		client := newTestClient(t, config)
 		err := client.Do(t.Context(), test.request).Err
 		if !errors.Is(err, test.expectedErr) || !errors.Is(err, termraft.ErrNotLeader) ||
 			!strings.Contains(err.Error(), test.expectedText) {

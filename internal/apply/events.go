@@ -6,8 +6,12 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// beginChange precedes whatever advances the applied index. publishEvents or skipEvents must follow.
-func (m *Machine) beginChange() {
+// beginChange precedes whatever advances the applied index, to an entry of term. publishEvents or skipEvents must follow.
+func (m *Machine) beginChange(term uint64) {
+	if term > m.applyTerm {
+		m.applyTerm = term
+		m.Group.ApplyTerm.Store(term)
+	}
 	if m.Events != nil {
 		m.Events.BeginChange()
 	}

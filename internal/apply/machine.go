@@ -58,7 +58,9 @@ type Machine struct {
 	firstInProgress, lastInProgress uint64
 	// commandIndex is that of the state's last command. The commands before resumeIndex were in Database at the start.
 	commandIndex, resumeIndex uint64
-	StateMachine              StateMachine
+	// applyTerm is Group.ApplyTerm, which is in another cache line.
+	applyTerm    uint64
+	StateMachine StateMachine
 	// Events is nil unless the state machine is watchable.
 	Events *watch.Hub
 	Extensions
@@ -113,11 +115,11 @@ func (m *Machine) run(items []task.ApplyItem, memory *scratch) {
 			m.beginTerm(&item.Entry)
 			continue
 		case item.Entry.Index < m.resumeIndex:
-			m.beginChange()
+			m.beginChange(item.Entry.Term)
 			m.replayEntry(&item.Entry)
 			m.publishEvents(items[:1], m.haltErr)
 		case item.Entry.IsHashCheck():
-			m.beginChange()
+			m.beginChange(item.Entry.Term)
 			m.hashState(item)
 			m.publishEvents(items[:1], m.haltErr)
 		default:
@@ -186,7 +188,7 @@ func (m *Machine) applyEntries(items []task.ApplyItem, memory *scratch) (count i
 	for count < maxCount && items[count].Work == nil && !items[count].Entry.IsHashCheck() && !m.isNewTerm(&items[count].Entry) {
 		count++
 	}
-	m.beginChange()
+	m.beginChange(items[count-1].Entry.Term)
 	guard.Run(func() error {
 		if m.BatchApplier != nil {
 			return m.applyBatch(items[:count], memory)

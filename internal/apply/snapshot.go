@@ -97,7 +97,7 @@ func (m *Machine) restore(work *task.Restore) {
 		work.Err = err
 		return
 	}
-	m.beginChange()
+	m.beginChange(work.Snapshot.Position.Term)
 	work.Err = errors.Join(m.readSnapshot(work, interruptibleReader{reader, m.Group}), reader.Close())
 	m.skipEvents(work.Snapshot.Position, work.Err)
 	m.Group.RestoreReadCount.Store(0)

@@ -39,6 +39,8 @@ type Group struct {
 	// The loop writes CommitIndex, the apply worker RestoredIndex, and the job supervisor JobsFaulty.
 	CommitIndex, RestoredIndex atomic.Uint64
 	JobsFaulty                 atomic.Bool
+	// ApplyTerm is the highest term among the entries and snapshots that the apply worker has taken up. It writes that.
+	ApplyTerm atomic.Uint64
 	// RestoreReadCount counts the snapshot reads of the restore in progress, and is zero without one. The apply worker writes it.
 	RestoreReadCount atomic.Uint32
 	// SnapshotWriteCount counts the writes of the views that SaveSnapshot tasks store. Those tasks write it.

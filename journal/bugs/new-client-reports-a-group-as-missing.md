@@ -5,5 +5,7 @@
 - **Cause.** Only a served request overruled the error of the last attempt.
 - **Fix.** A successful lookup does too, until another denies the group. The cause is then `ErrTimeout`.
 - **Cost.** None.
-- **Limit.** A client that has had no answer to any lookup knows only that the last host has no replica, and returns that error.
-- **Test.** `TestMissingReplicaDoesNotMakeAGroupSeemMissingToANewClient`.
+- **That fix was incomplete.** A client without an answer to any lookup still returned the last host's error, which ended its watch for good.
+  A model showed that with one known host that had no replica and was cut off. Now only the catalog's denial, for an election timeout, gives
+  `ErrGroupNotFound`. A call whose `RetryTimeout` is shorter ends with `ErrTimeout`, so the scheduler's `TestServerRefusals` gives that case more time.
+- **Tests.** `TestMissingReplicaDoesNotMakeAGroupSeemMissingToANewClient`, `TestOneHostWithoutAReplicaOrTheCatalogShowsNoGroupToBeMissing`.

@@ -79,6 +79,7 @@ func (c *cluster) makeRemoteCall(client *remote.Client, group termraft.GroupID, 
 	defer cancel()
 	call.Start = record.GetTime()
 	reply := client.Do(ctx, request).Reply
+	clear(request.Data)
 	c.writeEvent(node.DescribeRemoteReply(call, reply))
 	return reply.Err
 }

@@ -61,6 +61,18 @@ func TestDescribeClusterShowsTheCurrentConfigurationOfEachHost(t *testing.T) {
 	})
 }
 
+func TestHostKeepsItsOwnCopyOfTheMetadata(t *testing.T) {
+	runEmptyDeployment(t, 3, func(c *directoryCluster) {
+		metadata := map[string]string{"rack": "first"}
+		c.configure = func(config *termraft.Config) { config.Metadata = metadata }
+		c.startHosts(1)
+		metadata["rack"] = "second"
+		survey, err := c.hosts[1].SurveyCluster(c.newContext())
+		c.checkError(err)
+		expectEqual(c.T, "the rack of host 1", survey.Hosts[0].Report.Metadata["rack"], "first")
+	})
+}
+
 func TestDescribeClusterIsPartialWithoutTheCatalog(t *testing.T) {
 	runEmptyDeployment(t, 6, func(c *directoryCluster) {
 		c.startHosts(6)
