@@ -217,8 +217,8 @@ func (c *Client) FinishAttempt(ctx context.Context, group termraft.GroupID, task
 }
 
 // FinishTask is FinishAttempt for the oldest unfinished attempt that any read of this client has returned. If they
-// have returned none, among their last 65,536 assignments, it finishes the current attempt. After a refusal, it names the next
-// attempt once GetTask or GetWorker has returned that, so a worker that only watches needs FinishAttempt for it.
+// have returned none, among their last 65,536 assignments, it is refused if worker has had task before. After a refusal, it
+// names the next attempt once GetTask or GetWorker has returned that, so a worker that only watches needs FinishAttempt for it.
 //
 // Deprecated: Use [Client.FinishAttempt], which also protects a worker that learns its tasks in another way.
 func (c *Client) FinishTask(ctx context.Context, group termraft.GroupID, task, worker string) error {

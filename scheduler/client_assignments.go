@@ -114,7 +114,9 @@ func (c *assignmentCache) findAttempt(key assignmentKey) (attempt uint64, isKnow
 func (c *assignmentCache) describeRefusal(key assignmentKey, err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if known, _ := c.findAssignment(key); len(known.attempts) > 1 {
+	if known, isKnown := c.findAssignment(key); !isKnown {
+		return fmt.Errorf("%w: the client has read no attempt of the task; call FinishAttempt if the worker has had it more than once", err)
+	} else if len(known.attempts) > 1 {
 		return fmt.Errorf("%w: the finish was taken for attempt %d; call FinishAttempt if it is for attempt %d", err, known.attempts[0], known.lastAttempt)
 	}
 	return err

@@ -28,10 +28,13 @@ func (c *Client) CancelTask(ctx context.Context, group termraft.GroupID, task st
 func (c *Client) DeregisterWorker(ctx context.Context, group termraft.GroupID, worker string) error {
 	for {
 		current, err := c.GetWorker(ctx, group, worker)
-		if errors.Is(err, ErrWorkerNotFound) {
-			return nil
-		} else if err == nil {
+		// The command also refuses a delayed registration of a worker that does not exist yet.
+		isMissing := errors.Is(err, ErrWorkerNotFound)
+		if err == nil || isMissing {
 			err = c.proposeCommand(ctx, group, AppendDeregisterWorker(nil, worker, current.RenewalIndex))
+		}
+		if isMissing && errors.Is(err, ErrInvalidRequest) { // the upgrade from release 0.4.0 is not finalized
+			return nil
 		}
 		if !errors.Is(err, ErrWorkerConflict) {
 			return err

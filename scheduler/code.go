@@ -31,9 +31,9 @@ var (
 	ErrTaskNotFound    = errors.New("the task was not submitted, or it finished and was collected")
 	ErrTaskConflict    = errors.New("a task with this ID and a different spec exists")
 	ErrTaskNotAssigned = errors.New("the task is not assigned to this worker, or not in this attempt")
-	ErrStaleLeaseClock = errors.New("the command's lease clock is more than one lease old, or ahead of the group's")
-	ErrTaskEnded       = errors.New("the task has finished or failed")
-	ErrGroupFull       = fmt.Errorf("the group is at its limit of %d workers, %d tasks or %d bytes of specs",
+	ErrStaleLeaseClock = errors.New("the command's lease clock is more than one lease old, ahead of the group's, or older than the worker's deregistration")
+	ErrTaskEnded       = errors.New("the task has ended")
+	ErrGroupFull       = fmt.Errorf("the group is at its limit of %d workers, as many deregistered within a lease, %d tasks or %d bytes of specs",
 		MaxWorkersPerGroup, MaxTasksPerGroup, int64(MaxSpecBytesPerGroup))
 )
 

@@ -20,7 +20,8 @@ var ErrInvalidRequest = remote.ErrInvalidRequest
 // CommandKind is the first byte of an encoded command.
 type CommandKind uint8
 
-// Clients issue the first four and the last four kinds, and leader jobs the others. The values are stored in the log.
+// Clients issue RegisterWorker to FinishTask and CancelTask to SubmitLimitedTask. Any host issues ExtendLeaseClock, and leader
+// jobs the others. The values are stored in the log.
 const (
 	RegisterWorker CommandKind = iota + 1
 	RenewLease
@@ -36,10 +37,15 @@ const (
 	DeregisterWorker
 	FailTask
 	SubmitLimitedTask
+	// EnableProtocol7Rules follows the finalization of peer protocol 7, and includes EnablePreconditions.
+	EnableProtocol7Rules
+	ExtendLeaseClock
 )
 
 // IsJobCommand reports whether only a leader job may issue commands of this kind.
-func (k CommandKind) IsJobCommand() bool { return k >= AdvanceLeaseClock && !k.isLifecycleCommand() }
+func (k CommandKind) IsJobCommand() bool {
+	return k >= AdvanceLeaseClock && !k.isLifecycleCommand() && k != ExtendLeaseClock
+}
 
 // Command is a decoded log entry. Its slices alias the entry's data.
 type Command struct {
@@ -96,14 +102,14 @@ func AppendFinishAttempt(buffer []byte, task, worker string, attempt uint64) []b
 	return appendNumbers(AppendFinishTask(buffer, task, worker), attempt)
 }
 
-// AppendFinishTask appends a command that finishes task if it is assigned to worker, in any attempt. A [Client]
+// AppendFinishTask appends a command that finishes task if it is assigned to worker for the first time. A [Client]
 // adds the attempt that it has read, as [Client.FinishTask] describes. Workers use [AppendFinishAttempt].
 func AppendFinishTask(buffer []byte, task, worker string) []byte {
 	return appendField(appendField(append(buffer, byte(FinishTask)), task), worker)
 }
 
-// AppendAdvanceLeaseClock appends a job command that sets the lease clock to clock if it is at clock-1. With clock 0
-// the command never has an effect.
+// AppendAdvanceLeaseClock appends a job command that makes tick number clock of the lease clock, if that is the next
+// one. With clock 0 the command never has an effect.
 func AppendAdvanceLeaseClock(buffer []byte, jobTerm, clock uint64) []byte {
 	return appendNumbers(appendJobHeader(buffer, AdvanceLeaseClock, jobTerm), clock)
 }
@@ -149,8 +155,9 @@ func DecodeCommand(data []byte) (Command, error) {
 		err = command.decodeLifecycleFields(&reader)
 	case AdvanceLeaseClock:
 		command.JobTerm, command.clock = reader.readNumber(), reader.readNumber()
-	case EnablePreconditions:
+	case EnablePreconditions, EnableProtocol7Rules:
 		command.JobTerm = reader.readNumber()
+	case ExtendLeaseClock:
 	case ExpireWorkers, AssignTasks:
 		command.JobTerm = reader.readNumber()
 		command.items = reader.rest
@@ -179,8 +186,8 @@ func skipItems(reader *fieldReader, kind CommandKind) {
 // validateClientCommand refuses data that a client may not propose.
 func validateClientCommand(data []byte) error {
 	command, err := DecodeCommand(data)
-	if err == nil && command.Kind.IsJobCommand() {
-		return fmt.Errorf("%w: command kind %d is reserved for leader jobs", ErrInvalidRequest, command.Kind)
+	if err == nil && (command.Kind.IsJobCommand() || command.Kind == ExtendLeaseClock) {
+		return fmt.Errorf("%w: command kind %d is reserved for leader jobs and hosts", ErrInvalidRequest, command.Kind)
 	}
 	if err == nil && command.isUnconditional {
 		return fmt.Errorf("%w: the registration of worker %q has no renewal index", ErrInvalidRequest, command.Worker)

@@ -192,12 +192,13 @@ func (c *httpCall) getGroup() error {
 	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
 		return err
 	}
-	status := c.shard.Group.Status()
+	status, summary := c.shard.Group.Status(), c.shard.State.GetSummary()
+	c.shard.keepClockRunning()
 	writeJSON(c.writer, http.StatusOK, struct {
 		Leader termraft.HostID `json:"leader"`
 		Term   uint64          `json:"term"`
 		Summary
-	}{status.Leader, status.Term, c.shard.State.GetSummary()})
+	}{status.Leader, status.Term, summary})
 	return nil
 }
 
@@ -220,7 +221,7 @@ func (c *httpCall) readTask() (Task, error) {
 	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
 		return Task{}, err
 	}
-	task, found := c.shard.State.GetTask(c.task)
+	task, found := c.shard.State.findTask(c.task)
 	if !found {
 		return Task{}, ErrTaskNotFound
 	}
@@ -248,6 +249,9 @@ func (c *httpCall) getSpec() error {
 	if err != nil {
 		return err
 	}
+	if task.State.hasEnded() { // an empty body would be a valid spec
+		return ErrTaskEnded
+	}
 	if !mayReadSpec(c.callerID, &task) {
 		return ErrTaskNotAssigned
 	}
@@ -273,7 +277,7 @@ func (c *httpCall) readBody(limitBytes int64) ([]byte, error) {
 // decodeBody leaves target unchanged if the body is empty.
 func decodeBody[T any](c *httpCall, target *T) error {
 	body, err := c.readBody(maxJSONBodyBytes)
-	if err != nil || len(body) == 0 {
+	if body = bytes.TrimPrefix(body, []byte("\uFEFF")); err != nil || len(body) == 0 {
 		return err
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))

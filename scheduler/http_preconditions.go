@@ -41,5 +41,7 @@ func (c *httpCall) getLeaseClock() *uint64 {
 	if c.shard == nil {
 		return nil
 	}
-	return new(c.shard.State.GetSummary().LeaseClock)
+	clock := c.shard.State.GetSummary().LeaseClock
+	c.shard.keepClockRunning()
+	return &clock
 }

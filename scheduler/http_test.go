@@ -57,6 +57,8 @@ func TestHTTPAPI(t *testing.T) {
 	expectResponse("POST", "1/workers/w/renew", "", 200, "committed")
 	task, _ := cluster.getShard(1).State.GetTask("t")
 	expectResponse("POST", fmt.Sprint("1/tasks/t/finish?lease_clock=0&attempt=", task.Attempt), `{"worker":"w"}`, 200, "committed")
+	expectResponse("GET", "1/tasks/t/spec", "", 409, `"error":"task_ended"`)
+	expectResponse("PUT", "1/workers/w?lease_clock=0", "\uFEFF{\"capacity\": 8}\r\n", 200, "committed")
 	expectResponse("GET", "1", "", 200, `"workers":1,"pending_tasks":0,"assigned_tasks":0,"finished_tasks":1`)
 
 	expectResponse("GET", "1/tasks/absent", "", 404, `"error":"task_not_found"`)

@@ -15,34 +15,62 @@ const (
 	jobCommandBytes = 16 << 10
 	// jobRetryDelay is the delay after a proposal that was refused or timed out.
 	jobRetryDelay = 20 * time.Millisecond
-	// finalizationPollInterval is how often a group without preconditions checks whether the upgrade is finalized.
+	// finalizationPollInterval is how often a group without the newest rules checks whether the upgrade is finalized.
 	finalizationPollInterval = time.Second
 )
 
 // NewJobs returns the leader jobs of m's group: lease expiry and the task reconciler. They keep no state of their own,
 // so a term of any length makes progress, and they block while there is nothing to do.
-// Only the jobs of a [Service] commit EnablePreconditions.
+// Only the jobs of a [Service] commit EnablePreconditions and EnableProtocol7Rules.
 func (m *StateMachine) NewJobs(leaseDuration time.Duration) []termraft.Job {
 	return m.newJobs(leaseDuration, nil)
 }
 
-// newJobs returns jobs that commit EnablePreconditions first, once host, which may be nil, has finalized its upgrade.
-func (m *StateMachine) newJobs(leaseDuration time.Duration, host *termraft.Host) []termraft.Job {
+// newJobs returns jobs that first enable the rules which host, if it is not nil, has finalized.
+func (m *StateMachine) newJobs(leaseDuration time.Duration, host finalizationSource) []termraft.Job {
 	return []termraft.Job{
 		newJob("lease-expiry", m.leaseJobSignal, func(term uint64) ([]byte, time.Duration) {
+			enableCommand, isFinal := m.planEnableCommand(term, host)
+			if enableCommand != nil {
+				return enableCommand, 0
+			}
 			command, delay := m.planLeaseCommand(term, leaseDuration/ticksPerLease)
-			switch {
-			case host == nil || m.hasPreconditions():
+			if isFinal {
 				return command, delay
-			case host.IsUpgradeFinalized():
-				return appendJobHeader(nil, EnablePreconditions, term), 0
 			}
 			return command, min(cmp.Or(delay, finalizationPollInterval), finalizationPollInterval)
 		}),
 		newJob("task-reconciler", m.reconcilerSignal, func(term uint64) ([]byte, time.Duration) {
-			return m.planAssignments(term), 0
+			command := m.planAssignments(term)
+			// The first assignment of a new or restored group must not overtake the lease job's command.
+			if enableCommand, _ := m.planEnableCommand(term, host); command != nil && enableCommand != nil {
+				return enableCommand, 0
+			}
+			return command, 0
 		}),
 	}
+}
+
+// finalizationSource is the part of termraft.Host that tells which releases the cluster refuses.
+type finalizationSource interface {
+	IsUpgradeFinalized() bool
+	GetMinProtocolVersion() uint64
+}
+
+// planEnableCommand returns the command for the finalized rules that the group lacks, or nil. isFinal says that none will follow.
+func (m *StateMachine) planEnableCommand(term uint64, host finalizationSource) (command []byte, isFinal bool) {
+	m.mutex.Lock()
+	hasProtocol7Rules := m.state.hasProtocol7Rules
+	m.mutex.Unlock()
+	switch {
+	case host == nil || hasProtocol7Rules:
+		return nil, true
+	case host.GetMinProtocolVersion() >= 7:
+		return appendJobHeader(nil, EnableProtocol7Rules, term), false
+	case host.IsUpgradeFinalized() && !m.hasPreconditions():
+		return appendJobHeader(nil, EnablePreconditions, term), false
+	}
+	return nil, false
 }
 
 // planFunc returns the next command to propose. If there is none, it returns the delay after which there will be one,

@@ -134,7 +134,9 @@ func TestGroupBecomesIdleAfterCollection(t *testing.T) {
 	checkError(t, client.SubmitTask(ctx, testGroup, "task", []byte("spec")))
 	waitUntil(t, "the task finishes", func() bool {
 		checkError(t, client.RegisterWorker(ctx, testGroup, "worker", 1))
-		return client.FinishTask(ctx, testGroup, "task", "worker") == nil
+		task, err := client.GetTask(ctx, testGroup, "task")
+		checkError(t, err)
+		return client.FinishAttempt(ctx, testGroup, "task", "worker", task.Attempt) == nil
 	})
 	shard := cluster.getShard(cluster.waitForLeader())
 	checkError(t, shard.Group.ReadBarrier(ctx))
@@ -143,8 +145,9 @@ func TestGroupBecomesIdleAfterCollection(t *testing.T) {
 		summary = shard.State.GetSummary()
 		return summary == Summary{LeaseClock: summary.LeaseClock}
 	})
-	time.Sleep(5 * leaseDuration)
-	if clock := shard.State.GetSummary().LeaseClock; clock != summary.LeaseClock {
+	time.Sleep(10 * leaseDuration)
+	// The clock ticks until its last value before the collection is stale.
+	if clock := shard.State.GetSummary().LeaseClock; clock > summary.LeaseClock+ticksPerLease+1 {
 		t.Fatalf("the lease clock of an empty group advanced from %d to %d", summary.LeaseClock, clock)
 	}
 }

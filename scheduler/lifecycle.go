@@ -72,6 +72,9 @@ func (s *state) deregisterWorker(command *Command) Code {
 	if workerSlot := s.workerSlots[string(command.Worker)]; workerSlot != 0 && s.workers.get(workerSlot).renewalIndex != command.renewalIndex {
 		return CodeWorkerConflict
 	}
+	if s.hasProtocol7Rules && !s.addTombstone(string(command.Worker)) {
+		return CodeGroupFull
+	}
 	s.expireWorker(command.Worker, command.renewalIndex)
 	return CodeOK
 }
@@ -94,8 +97,8 @@ func (s *state) endTask(taskSlot slot, finalState TaskState) {
 	task := s.tasks.get(taskSlot)
 	s.moveTask(taskSlot, &s.finishedTasks)
 	s.specBytes -= int64(len(task.spec))
-	task.spec = nil
 	s.setTaskState(task, finalState, task.worker, task.attempt, s.clock)
+	task.spec = nil
 }
 
 // moveTask takes a task from the pending ones or from its worker.

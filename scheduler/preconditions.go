@@ -36,26 +36,30 @@ func TrimLeaseClock(data []byte) []byte {
 }
 
 // checkLeaseClock refuses a clock that is more than ticksPerLease old. A worker expires, and a task is collected, only
-// after more ticks than that. A clock from the future is refused too, because it would stay valid for longer.
+// after more ticks than that. A clock from the future is refused too, because it would stay valid for longer. So is that of
+// a registration, if it precedes the worker's deregistration.
 func (s *state) checkLeaseClock(command *Command) Code {
 	switch {
 	case !s.hasPreconditions && command.Kind.isLifecycleCommand(): // a client repeats it until that entry has committed
 		return CodeStaleLeaseClock
 	case !s.hasPreconditions && (command.hasLeaseClock || command.hasAttemptField):
 		return CodeMalformed
-	case command.hasLeaseClock && (command.clock > s.clock || s.haveLeasesElapsed(command.clock, 1)):
+	case !command.hasLeaseClock:
+	case command.clock > s.getLeaseClock() || command.clock < s.getOldestValidClock(),
+		command.Kind == RegisterWorker && command.clock < s.tombstones[string(command.Worker)]:
 		return CodeStaleLeaseClock
 	}
 	return CodeOK
 }
 
-// publishLeaseClock updates encodedClock. The caller holds m.mutex.
+// publishLeaseClock updates encodedClock and isClockStopping. The caller holds m.mutex.
 func (m *StateMachine) publishLeaseClock() {
 	var encoded []byte
 	if m.state.hasPreconditions {
-		encoded = appendNumbers(nil, m.state.clock)
+		encoded = appendNumbers(nil, m.state.getLeaseClock())
 	}
 	m.encodedClock.Store(&encoded)
+	m.isClockStopping.Store(m.state.isClockStopping())
 }
 
 // getEncodedClock returns the lease clock as a varint, or nothing before EnablePreconditions.

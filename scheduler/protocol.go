@@ -119,7 +119,7 @@ func decodeCode(value remote.Value) Code { return Code(value.Code) + CodeOK }
 // EncodeReplicaResult implements remote.ResultEncoder.
 func (q querier) EncodeReplicaResult(result termraft.Result) (remote.Value, error) {
 	code, err := getCode(&result)
-	return encodeValue(code, q.state.getEncodedClock()), err
+	return encodeValue(code, q.shard.issueEncodedClock()), err
 }
 
 // getCode fails if a wrapper of the state machine did not return the value of StateMachine.Apply.
@@ -131,7 +131,7 @@ func getCode(result *termraft.Result) (Code, error) {
 }
 
 // querier answers the queries that validateQuery accepts.
-type querier struct{ state *StateMachine }
+type querier struct{ shard *Shard }
 
 // Query implements remote.Querier.
 func (q querier) Query(query []byte) (remote.Value, error) { return q.QueryAs(&remote.Caller{}, query) }
@@ -139,18 +139,18 @@ func (q querier) Query(query []byte) (remote.Value, error) { return q.QueryAs(&r
 // QueryAs implements remote.CallerQuerier. Worker.ID and Task.ID are not transmitted.
 func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, error) {
 	if Operation(query[0]) == operationGetLeaseClock {
-		return encodeValue(CodeOK, q.state.getEncodedClock()), nil
+		return encodeValue(CodeOK, q.shard.issueEncodedClock()), nil
 	}
 	if isListing(query) {
-		return encodeValue(CodeOK, q.state.encodePage(query)), nil
+		return encodeValue(CodeOK, q.shard.State.encodePage(query)), nil
 	}
 	var data []byte
 	isExtended := isExtendedQuery(query)
 	if isExtended {
-		data = appendField(nil, q.state.getEncodedClock())
+		data = appendField(nil, q.shard.issueEncodedClock())
 	}
 	if getOperation(query) == OperationGetTask {
-		task, exists := q.state.GetTask(string(query[1:]))
+		task, exists := q.shard.State.findTask(string(query[1:]))
 		if !exists {
 			return encodeValue(CodeTaskNotFound, nil), nil
 		}
@@ -162,7 +162,7 @@ func (q querier) QueryAs(caller *remote.Caller, query []byte) (remote.Value, err
 		}
 		return encodeValue(CodeOK, append(data, task.Spec...)), nil
 	}
-	worker, exists := q.state.GetWorker(string(query[1:]))
+	worker, exists := q.shard.State.GetWorker(string(query[1:]))
 	if !exists {
 		return encodeValue(CodeWorkerNotFound, nil), nil
 	}

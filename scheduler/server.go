@@ -34,7 +34,7 @@ func (s *Service) findReplica(id termraft.GroupID) (remote.Replica, bool) {
 	if !exists {
 		return remote.Replica{}, false
 	}
-	return remote.Replica{Group: shard.Group, Querier: querier{shard.State}}, true
+	return remote.Replica{Group: shard.Group, Querier: querier{shard}}, true
 }
 
 func (s *Service) getAccessPolicy() access.Policy {

@@ -36,7 +36,7 @@ type Options struct {
 	ConfigureGroup func(config *termraft.GroupConfig)
 }
 
-// Service runs scheduler groups on a host. It has no goroutines of its own: closing the host stops it.
+// Service runs scheduler groups on a host. Closing the host stops it.
 type Service struct {
 	host    *termraft.Host
 	options Options

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"time"
 )
 
 // A group writes attemptSnapshotVersion only after EnablePreconditions, so that a rollback can read its snapshots until
-// then. That version adds the attempt to each task.
-const initialSnapshotVersion, attemptSnapshotVersion = 1, 2
+// then. That version adds the attempt to each task. Likewise, protocol7SnapshotVersion follows EnableProtocol7Rules. It adds
+// numbers to the header, tombstones after it, and to each task its former workers and the digest of its spec.
+const initialSnapshotVersion, attemptSnapshotVersion, protocol7SnapshotVersion = 1, 2, 3
 
 // A snapshot is a sequence of frames, one for each record: the header, each worker followed by its tasks, the pending
 // tasks, the finished tasks, and the end marker. Records are in list order, so replicas at the same log index write the
@@ -21,33 +24,51 @@ const (
 	recordEnd
 	// recordLimitedTask is a recordTask with an attempt limit and a failure count, of which one is not zero.
 	recordLimitedTask
+	recordTombstone
 )
 
-// Snapshot copies the two arenas. IDs and specs are immutable, so the copy shares them.
+// listProtocol7Fields returns the numbers that protocol7SnapshotVersion adds to the header, in their order.
+func (s *replicatedState) listProtocol7Fields() []*uint64 {
+	fields := []*uint64{&s.lastAttempt, &s.attemptTerm, &s.finalTick, &s.deregistrationCount}
+	for i := range s.tickDeregistrationCounts {
+		fields = append(fields, &s.tickDeregistrationCounts[i])
+	}
+	return fields
+}
+
+// Snapshot copies the two arenas and the tombstones. IDs and specs are immutable, so the copy shares them.
 func (m *StateMachine) Snapshot() (io.WriterTo, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	view := m.state.replicatedState
 	view.workers, view.tasks = view.workers.cloneForReading(), view.tasks.cloneForReading()
+	view.tombstones = maps.Clone(view.tombstones)
 	return &view, nil
 }
 
 // WriteTo implements io.WriterTo.
 func (s *replicatedState) WriteTo(output io.Writer) (int64, error) {
 	writer := snapshotWriter{output: output}
-	version := uint64(initialSnapshotVersion)
-	if s.hasPreconditions {
-		version = attemptSnapshotVersion
+	header := []uint64{recordHeader, initialSnapshotVersion, s.clock}
+	if s.hasProtocol7Rules {
+		header[1] = protocol7SnapshotVersion
+		for _, field := range s.listProtocol7Fields() {
+			header = append(header, *field)
+		}
+	} else if s.hasPreconditions {
+		header[1] = attemptSnapshotVersion
 	}
-	writer.writeRecord("", "", nil, recordHeader, version, s.clock)
+	writer.writeRecord("", header...)
+	for _, id := range slices.Sorted(maps.Keys(s.tombstones)) {
+		writer.writeRecord(id, recordTombstone, s.tombstones[id])
+	}
 	for _, worker := range s.workers.iterate(s.renewalOrder) {
-		writer.writeRecord(worker.id, "", nil,
-			recordWorker, worker.renewalIndex, worker.renewalClock, uint64(worker.capacity))
+		writer.writeRecord(worker.id, recordWorker, worker.renewalIndex, worker.renewalClock, uint64(worker.capacity))
 		s.writeTasks(&writer, worker.tasks)
 	}
 	s.writeTasks(&writer, s.pendingTasks)
 	s.writeTasks(&writer, s.finishedTasks)
-	writer.writeRecord("", "", nil, recordEnd)
+	writer.writeRecord("", recordEnd)
 	writer.flush()
 	return writer.writtenBytes, writer.err
 }
@@ -61,7 +82,11 @@ func (s *replicatedState) writeTasks(writer *snapshotWriter, tasks list) {
 			numbers[0] = recordLimitedTask
 			numbers = append(numbers, uint64(task.attemptLimit), uint64(task.failureCount))
 		}
-		writer.writeRecord(task.id, task.worker, task.spec, numbers...)
+		var fields []byte
+		if s.hasProtocol7Rules {
+			fields = appendField(appendField(make([]byte, 0, 64), task.formerWorkers), task.specDigest)
+		}
+		writer.writeRecordWithFields(task.id, task.worker, numbers, fields, task.spec)
 	}
 }
 
@@ -73,13 +98,18 @@ type snapshotWriter struct {
 	err          error
 }
 
-func (w *snapshotWriter) writeRecord(id, worker string, spec []byte, numbers ...uint64) {
+func (w *snapshotWriter) writeRecord(id string, numbers ...uint64) {
+	w.writeRecordWithFields(id, "", numbers, nil, nil)
+}
+
+// writeRecordWithFields puts fields, which are encoded, between the numbers and the spec.
+func (w *snapshotWriter) writeRecordWithFields(id, worker string, numbers []uint64, fields, spec []byte) {
 	if w.err != nil {
 		return
 	}
 	buffer, start := beginFrame(w.buffer)
 	buffer = appendNumbers(appendField(appendField(buffer, id), worker), numbers...)
-	w.buffer = endFrame(append(buffer, spec...), start)
+	w.buffer = endFrame(append(append(buffer, fields...), spec...), start)
 	if len(w.buffer) >= ioBufferBytes {
 		w.flush()
 	}
@@ -124,10 +154,17 @@ func (s *state) restoreRecord(frame []byte, isFirst bool) (isEnd bool, err error
 		reader.fail()
 	case kind == recordHeader:
 		version := reader.readNumber()
-		if version != initialSnapshotVersion && version != attemptSnapshotVersion {
-			return false, fmt.Errorf("format version is %d, expected %d or %d", version, initialSnapshotVersion, attemptSnapshotVersion)
+		if version < initialSnapshotVersion || version > protocol7SnapshotVersion {
+			return false, fmt.Errorf("format version is %d, expected %d to %d", version, initialSnapshotVersion, protocol7SnapshotVersion)
 		}
-		s.clock, s.hasPreconditions = reader.readNumber(), version == attemptSnapshotVersion
+		s.clock, s.hasPreconditions = reader.readNumber(), version >= attemptSnapshotVersion
+		if s.hasProtocol7Rules = version >= protocol7SnapshotVersion; s.hasProtocol7Rules {
+			for _, field := range s.listProtocol7Fields() {
+				*field = reader.readNumber()
+			}
+		}
+	case kind == recordTombstone && s.hasProtocol7Rules:
+		s.tombstones[id] = reader.readNumber()
 	case kind == recordWorker && s.workerSlots[id] == 0:
 		s.insertWorker(workerRecord{
 			id: id, renewalIndex: reader.readNumber(), renewalClock: reader.readNumber(),
@@ -154,6 +191,9 @@ func (s *state) restoreTask(reader *fieldReader, id, workerID string, kind uint6
 	}
 	if kind == recordLimitedTask {
 		task.attemptLimit, task.failureCount = readBounded[uint16](reader), readBounded[uint16](reader)
+	}
+	if s.hasProtocol7Rules {
+		task.formerWorkers, task.specDigest = string(reader.readField()), string(reader.readField())
 	}
 	task.spec = bytes.Clone(reader.readRest())
 	switch workerSlot := s.workerSlots[workerID]; {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"hash/crc32"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -35,12 +36,16 @@ type workerRecord struct {
 func (w *workerRecord) getFreeCapacity() int32 { return int32(w.capacity) - w.tasks.length }
 
 type taskRecord struct {
-	id           string
-	worker       string // the assignee, or the worker that finished the task
-	spec         []byte // immutable; nil once finished
-	finishClock  uint64
-	attempt      uint64 // see Task.Attempt
-	specChecksum uint32 // detects the reuse of an ID, also after spec is dropped
+	id     string
+	worker string // the assignee, or the worker that finished the task
+	spec   []byte // immutable; nil once finished
+	// specDigest is the SHA-256 of the spec of a task that has ended after EnableProtocol7Rules, and otherwise empty.
+	specDigest string
+	// formerWorkers holds the workers of the assignments that have ended after that entry; see addFormerWorker.
+	formerWorkers string
+	finishClock   uint64
+	attempt       uint64 // see Task.Attempt
+	specChecksum  uint32 // stands for the spec in the state hash, and before EnableProtocol7Rules
 	// attemptLimit is 0 for DefaultAttemptLimit.
 	attemptLimit, failureCount uint16
 	state                      TaskState
@@ -52,8 +57,8 @@ func (t *taskRecord) describe() Task {
 
 // replicatedState is what a snapshot holds. It is a function of the log alone.
 type replicatedState struct {
-	// clock is the lease clock. The lease job advances it by one at most ticksPerLease times in a lease duration, and
-	// only with a quorum, so an outage of any length counts as one tick.
+	// clock counts the ticks of the lease clock. The lease job advances it by one at most ticksPerLease times in a lease
+	// duration, and only with a quorum, so an outage of any length counts as one tick. Clients see getLeaseClock.
 	clock         uint64
 	workers       arena[workerRecord]
 	tasks         arena[taskRecord]
@@ -62,6 +67,19 @@ type replicatedState struct {
 	finishedTasks list // and the canceled and failed ones, in order of finishClock
 	// hasPreconditions says that EnablePreconditions has been applied.
 	hasPreconditions bool
+	// hasProtocol7Rules says that EnableProtocol7Rules has been applied. Until then the fields below are zero, and each
+	// command has the effect that it has in release 0.5.0.
+	hasProtocol7Rules bool
+	// lastAttempt is the attempt of the latest assignment, and attemptTerm the term of its entry.
+	lastAttempt, attemptTerm uint64
+	// finalTick is the value up to which clock advances without workers and ended tasks.
+	finalTick uint64
+	// deregistrationCount is the number of deregistrations. tickDeregistrationCounts holds its value at the start of each
+	// tick of the last lease, by that tick modulo its length.
+	deregistrationCount      uint64
+	tickDeregistrationCounts [ticksPerLease + 1]uint64
+	// tombstones holds the lease clock after each worker's latest deregistration, while an earlier clock is valid.
+	tombstones map[string]uint64
 }
 
 // state is replicatedState with the indexes that are derived from it.
@@ -80,7 +98,9 @@ type state struct {
 }
 
 func newState() state {
-	return state{workerSlots: map[string]slot{}, taskSlots: map[string]slot{}}
+	return state{
+		replicatedState: replicatedState{tombstones: map[string]uint64{}}, workerSlots: map[string]slot{}, taskSlots: map[string]slot{},
+	}
 }
 
 func (s *state) applyCommand(command *Command, index uint64) Code {
@@ -102,6 +122,10 @@ func (s *state) applyCommand(command *Command, index uint64) Code {
 		return s.deregisterWorker(command)
 	case EnablePreconditions:
 		s.hasPreconditions = true
+	case EnableProtocol7Rules:
+		s.hasPreconditions, s.hasProtocol7Rules, s.lastAttempt = true, true, max(s.lastAttempt, index)
+	case ExtendLeaseClock:
+		s.extendClock(2)
 	case AdvanceLeaseClock:
 		s.advanceClock(command.clock)
 	case ExpireWorkers:
@@ -171,7 +195,7 @@ func (s *state) removeAvailability(worker *workerRecord) {
 func (s *state) submitTask(id, spec []byte, attemptLimit uint16) Code {
 	checksum := crc32.ChecksumIEEE(spec)
 	if taskSlot := s.taskSlots[string(id)]; taskSlot != 0 {
-		if s.tasks.get(taskSlot).specChecksum != checksum {
+		if task := s.tasks.get(taskSlot); task.specChecksum != checksum || s.hasProtocol7Rules && task.hasOtherSpec(spec) {
 			return CodeTaskConflict
 		}
 		return CodeOK
@@ -183,6 +207,19 @@ func (s *state) submitTask(id, spec []byte, attemptLimit uint16) Code {
 	s.insertTask(&s.pendingTasks,
 		taskRecord{id: string(id), spec: bytes.Clone(spec), specChecksum: checksum, attemptLimit: attemptLimit, state: TaskPending})
 	return CodeOK
+}
+
+// hasOtherSpec is false for a task that has ended before EnableProtocol7Rules, of whose spec only specChecksum remains.
+func (t *taskRecord) hasOtherSpec(spec []byte) bool {
+	if !t.state.hasEnded() {
+		return !bytes.Equal(t.spec, spec)
+	}
+	return t.specDigest != "" && t.specDigest != computeSpecDigest(spec)
+}
+
+func computeSpecDigest(spec []byte) string {
+	digest := sha256.Sum256(spec)
+	return string(digest[:])
 }
 
 func (s *state) insertTask(target *list, task taskRecord) {
@@ -197,7 +234,7 @@ func (s *state) endAttempt(command *Command) Code {
 		return CodeTaskNotFound
 	}
 	task := s.tasks.get(taskSlot)
-	if task.worker != string(command.Worker) || command.HasAttempt && command.Attempt != task.attempt {
+	if task.worker != string(command.Worker) || !task.matchesAttempt(command) {
 		return CodeTaskNotAssigned
 	}
 	switch isFinish := command.Kind == FinishTask; {
@@ -217,6 +254,7 @@ func (s *state) advanceClock(clock uint64) {
 		return
 	}
 	s.clock = clock
+	s.collectTombstones()
 	for taskSlot, task := range s.tasks.iterate(s.finishedTasks) {
 		if !s.haveLeasesElapsed(task.finishClock, FinishedTaskRetention) {
 			break
@@ -224,6 +262,7 @@ func (s *state) advanceClock(clock uint64) {
 		s.taskHash -= task.computeHash()
 		delete(s.taskSlots, task.id)
 		s.tasks.remove(&s.finishedTasks, taskSlot)
+		s.extendClock(1)
 	}
 }
 
@@ -248,6 +287,7 @@ func (s *state) expireWorker(id []byte, renewalIndex uint64) {
 	s.removeAvailability(worker)
 	delete(s.workerSlots, worker.id)
 	s.workers.remove(&s.renewalOrder, workerSlot)
+	s.extendClock(1)
 }
 
 // assignTask has no effect unless the task is still pending and the worker still has free capacity.
@@ -260,17 +300,18 @@ func (s *state) assignTask(id, workerID []byte, index uint64) {
 	if task.state != TaskPending || worker.getFreeCapacity() <= 0 {
 		return
 	}
-	var attempt uint64
-	if s.hasPreconditions {
-		attempt = index
-	}
-	s.setTaskState(task, TaskAssigned, worker.id, attempt, 0)
+	s.setTaskState(task, TaskAssigned, worker.id, s.allocateAttempt(index), 0)
 	s.tasks.move(&s.pendingTasks, &worker.tasks, taskSlot)
 	s.updateAvailability(workerSlot)
 }
 
-// needsClock reports whether anything would expire or be collected if the lease clock advanced.
-func (s *state) needsClock() bool { return s.renewalOrder.length > 0 || s.finishedTasks.length > 0 }
+// hasExpiringRecords reports whether a worker would expire or a task be collected if the lease clock advanced.
+func (s *state) hasExpiringRecords() bool {
+	return s.renewalOrder.length > 0 || s.finishedTasks.length > 0
+}
+
+// needsClock reports whether the lease job must advance the lease clock.
+func (s *state) needsClock() bool { return s.hasExpiringRecords() || s.clock < s.finalTick }
 
 // hasAssignableTask reports whether the reconciler has work.
 func (s *state) hasAssignableTask() bool {

@@ -14,6 +14,14 @@ func (m *StateMachine) HashState() uint64 {
 	if m.state.hasPreconditions {
 		hash++
 	}
+	if m.state.hasProtocol7Rules {
+		for i, field := range m.state.listProtocol7Fields() {
+			hash += combineFields(uint32(i), *field, 1, 0)
+		}
+	}
+	for id, clock := range m.state.tombstones {
+		hash += combineFields(hashID(id), 0, 0, clock)
+	}
 	for i := range m.state.workers.nodes {
 		if worker := &m.state.workers.nodes[i].value; worker.id != "" { // otherwise the slot is free
 			hash += worker.computeHash()
@@ -40,8 +48,11 @@ func (w *workerRecord) computeHash() uint64 {
 
 func (t *taskRecord) computeHash() uint64 {
 	content := uint64(hashID(t.worker))<<32 | uint64(t.specChecksum)
-	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state)) +
-		uint64(hashID(t.id)|1)*(uint64(t.attemptLimit)<<16|uint64(t.failureCount))
+	details := uint64(t.attemptLimit)<<16 | uint64(t.failureCount)
+	if t.specDigest != "" || t.formerWorkers != "" {
+		details |= uint64(hashID(t.specDigest)^hashID(t.formerWorkers)) << 32
+	}
+	return combineFields(hashID(t.id), content, t.finishClock, t.attempt<<8|uint64(t.state)) + uint64(hashID(t.id)|1)*details
 }
 
 // setTaskState changes the replicated fields of task, and emits the end or the start of its assignment.
@@ -50,6 +61,13 @@ func (s *state) setTaskState(task *taskRecord, taskState TaskState, worker strin
 		s.entry.EmitEvent(task.getEventKey(), nil)
 	}
 	s.taskHash -= task.computeHash()
+	switch {
+	case !s.hasProtocol7Rules:
+	case taskState.hasEnded():
+		task.specDigest, task.formerWorkers = computeSpecDigest(task.spec), ""
+	case task.state == TaskAssigned:
+		task.addFormerWorker()
+	}
 	task.state = taskState
 	task.worker = worker
 	task.attempt = attempt

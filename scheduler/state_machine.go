@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,8 @@ const (
 	TaskCanceled
 	TaskFailed
 )
+
+func (s TaskState) hasEnded() bool { return s >= TaskFinished }
 
 // String returns "pending", "assigned", "finished", "canceled" or "failed".
 func (s TaskState) String() string {
@@ -57,12 +60,13 @@ type Task struct {
 	State TaskState
 	// Worker is the assignee, or the worker that finished the task. It is empty for a pending task.
 	Worker string
-	// Attempt identifies the assignment to Worker. It is the log index of that assignment, so a later task with the same
-	// ID does not repeat it. It is 0 for a pending task, and for an assignment from before the upgrade was finalized.
+	// Attempt identifies the assignment to Worker. It rises with each assignment, so a later task with the same ID does
+	// not repeat it, even after a restore, a recovery or a re-creation of the group. It fits in the 53 bits of a JSON number.
+	// It is 0 for a pending task, and for an assignment from before the upgrade from release 0.4.0 was finalized.
 	Attempt uint64
 	// FailureCount counts the attempts that have failed. [Client.GetTask] leaves it 0; use [Client.ListTasks].
 	FailureCount uint16
-	// Spec is empty for a task that has ended. It must not be modified.
+	// Spec is empty for a task that has ended.
 	Spec []byte
 }
 
@@ -86,6 +90,10 @@ type StateMachine struct {
 	tickAppliedAt time.Time
 	// encodedClock lets each reply carry the lease clock without a lock or an allocation.
 	encodedClock atomic.Pointer[[]byte]
+	// isClockStopping is the result of state.isClockStopping, for the same purpose.
+	isClockStopping atomic.Bool
+	// isExtendingClock says that this replica has an ExtendLeaseClock in flight.
+	isExtendingClock atomic.Bool
 
 	leaseJobSignal, reconcilerSignal signal
 }
@@ -125,14 +133,15 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 	if err != nil {
 		return CodeMalformed
 	}
-	previousClock, neededClock := m.state.clock, m.state.needsClock()
+	previousClock, previousLeaseClock, neededClock := m.state.clock, m.state.getLeaseClock(), m.state.needsClock()
 	m.state.entry = *entry
 	m.state.entry.Data = nil
 	code := m.state.applyCommand(&command, entry.Index)
 	if m.state.clock != previousClock {
 		m.tickAppliedAt = time.Now()
 	}
-	if m.state.clock != previousClock || command.Kind == EnablePreconditions {
+	if m.state.getLeaseClock() != previousLeaseClock || m.state.hasPreconditions != m.hasPreconditions() ||
+		m.state.isClockStopping() != m.isClockStopping.Load() {
 		m.publishLeaseClock()
 	}
 	// The sender of a command that is refused before EnablePreconditions repeats it, so the job checks the finalization now.
@@ -164,8 +173,15 @@ func (m *StateMachine) GetWorker(id string) (Worker, bool) {
 	return worker, true
 }
 
-// GetTask returns the task with the given ID, if it was submitted and has not been collected.
+// GetTask returns the task with the given ID, if it was submitted and has not been collected. The caller owns its Spec.
 func (m *StateMachine) GetTask(id string) (Task, bool) {
+	task, exists := m.findTask(id)
+	task.Spec = bytes.Clone(task.Spec)
+	return task, exists
+}
+
+// findTask is GetTask with a Spec that the state shares.
+func (m *StateMachine) findTask(id string) (Task, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	taskSlot := m.state.taskSlots[id]
@@ -186,7 +202,7 @@ func (m *StateMachine) GetSummary() Summary {
 		AssignedTaskCount: len(m.state.taskSlots) - pendingCount - finishedCount,
 		FinishedTaskCount: finishedCount,
 		SpecBytes:         m.state.specBytes,
-		LeaseClock:        m.state.clock,
+		LeaseClock:        m.state.getLeaseClock(),
 	}
 }
 

@@ -47,7 +47,7 @@ func (r *testReplica) expectTask(id string, state TaskState, worker string) {
 
 func (r *testReplica) advanceClock(tickCount int) {
 	for range tickCount {
-		r.expectCode(AppendAdvanceLeaseClock(nil, 1, r.GetSummary().LeaseClock+1), CodeOK)
+		r.expectCode(AppendAdvanceLeaseClock(nil, 1, r.state.clock+1), CodeOK)
 	}
 }
 
@@ -101,6 +101,18 @@ func TestDuplicateCommandsHaveNoEffect(t *testing.T) {
 	r.advanceClock(1)
 	if summary := r.GetSummary(); summary != (Summary{WorkerCount: 1, LeaseClock: summary.LeaseClock}) {
 		t.Fatalf("summary after the retention period is %+v, expected no task", summary)
+	}
+}
+
+func TestCallerOwnsTheSpecsThatItPassesAndGets(t *testing.T) {
+	r := newTestReplica(t)
+	submit := AppendSubmitTask(nil, "t", []byte("spec"))
+	r.expectCode(submit, CodeOK)
+	task, _ := r.GetTask("t")
+	clear(submit)
+	clear(task.Spec)
+	if task, _ = r.GetTask("t"); string(task.Spec) != "spec" {
+		t.Errorf("the spec is %q, expected it unchanged", task.Spec)
 	}
 }
 
@@ -226,7 +238,7 @@ func generateCommand(random *rand.Rand, r *testReplica) []byte {
 	case 5:
 		return r.planExpiry()
 	default:
-		return AppendAdvanceLeaseClock(nil, 1, r.GetSummary().LeaseClock+1)
+		return AppendAdvanceLeaseClock(nil, 1, r.state.clock+1)
 	}
 }
 
@@ -288,8 +300,8 @@ func TestRestoreRefusesTruncatedOrNewerSnapshot(t *testing.T) {
 			t.Fatalf("restoring %d of %d bytes gave %v and %+v", size, len(snapshot), err, target.GetSummary())
 		}
 	}
-	snapshot[slices.Index(snapshot, initialSnapshotVersion)] = attemptSnapshotVersion + 1
-	if err := target.Restore(bytes.NewReader(snapshot)); err == nil || !strings.Contains(err.Error(), "version is 3") {
+	snapshot[slices.Index(snapshot, initialSnapshotVersion)] = protocol7SnapshotVersion + 1
+	if err := target.Restore(bytes.NewReader(snapshot)); err == nil || !strings.Contains(err.Error(), "version is 4") {
 		t.Fatalf("error is %v, expected it to name the version", err)
 	}
 }
