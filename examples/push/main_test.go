@@ -71,6 +71,8 @@ func checkWorker(t *testing.T, newWorker func(directory string, port int) *exec.
 		require.NoError(t, assignTask(command))
 	}
 	expectLines("change w1/c new", "change w1/a")
+	require.NoError(t, assignTask("w1/caf\xe9=na\xefve")) // Windows-1252
+	expectLines("change w1/caf\xe9 na\xefve")
 }
 
 func TestEventsMatchTheState(t *testing.T) {

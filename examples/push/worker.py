@@ -3,6 +3,7 @@
 Usage: worker.py WORKER ADDRESS...
 """
 
+import base64
 import http.client
 import itertools
 import json
@@ -16,8 +17,15 @@ SILENCE_TIMEOUT_SECONDS = 3
 RETRY_DELAY_SECONDS = 0.1
 
 
+def decode_field(content, name):
+    """Returns the bytes of an event's key or data. Those that are not UTF-8 arrive in the field NAME_base64."""
+    if name + "_base64" in content:
+        return base64.b64decode(content[name + "_base64"])
+    return content.get(name, "").encode()
+
+
 def watch_events(addresses, group, prefix):
-    """Yields (kind, key, data) for each event, and continues on the next address after a failure."""
+    """Yields (kind, key, data) as bytes for each event, and continues on the next address after a failure."""
     cursor = ""
     query = urllib.parse.urlencode({"prefix": prefix})
     for address in itertools.cycle(addresses):
@@ -34,7 +42,7 @@ def watch_events(addresses, group, prefix):
                     cursor = fields.get("id", cursor)
                     if "event" in fields:
                         content = json.loads(fields["data"])
-                        yield fields["event"], content.get("key", ""), content.get("data", "")
+                        yield fields["event"].encode(), decode_field(content, "key"), decode_field(content, "data")
                     fields = {}
         except urllib.error.HTTPError as error:
             if error.code not in (429, 503):
@@ -48,4 +56,5 @@ if __name__ == "__main__":
     if len(sys.argv) < 3:
         sys.exit(__doc__)
     for event in watch_events(sys.argv[2:], 1, sys.argv[1] + "/"):
-        print(*event, flush=True)
+        sys.stdout.buffer.write(b" ".join(event) + b"\n")
+        sys.stdout.buffer.flush()
