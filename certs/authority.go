@@ -82,14 +82,18 @@ func ParseAuthority(keyPair KeyPair) (*Authority, error) {
 	if !parsed.Leaf.IsCA || len(parsed.Leaf.Subject.OrganizationalUnit) != 1 {
 		return nil, fmt.Errorf("certificate %q is not a CA whose one OU attribute is a cluster id", parsed.Leaf.Subject)
 	}
-	return &Authority{keyPair: keyPair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
+	return &Authority{keyPair: keyPair.clone(), certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
 }
 
 // ClusterID returns the cluster for which the authority issues certificates.
 func (a *Authority) ClusterID() string { return a.certificate.Subject.OrganizationalUnit[0] }
 
 // KeyPair returns the authority's own certificate and private key.
-func (a *Authority) KeyPair() KeyPair { return a.keyPair }
+func (a *Authority) KeyPair() KeyPair { return a.keyPair.clone() }
+
+func (k KeyPair) clone() KeyPair {
+	return KeyPair{CertificatePEM: slices.Clone(k.CertificatePEM), KeyPEM: slices.Clone(k.KeyPEM)}
+}
 
 // IssueHost issues a certificate with which a host dials and accepts peers, and serves and calls HTTPS.
 func (a *Authority) IssueHost(hostID uint64, options Options) (KeyPair, error) {
@@ -112,7 +116,7 @@ func (a *Authority) IssueHost(hostID uint64, options Options) (KeyPair, error) {
 }
 
 // IssueClient is IssueClientWithRoles with default roles: RoleOperator for the name "operator", and RoleWorker and
-// RoleMonitor for any other name.
+// RoleMonitor for any other name, which is then the worker's ID. A client that acts for many workers needs [Authority.IssueFrontend].
 func (a *Authority) IssueClient(name string, validity time.Duration) (KeyPair, error) {
 	if name == string(RoleOperator) {
 		return a.IssueClientWithRoles(name, validity, RoleOperator)
@@ -121,14 +125,15 @@ func (a *Authority) IssueClient(name string, validity time.Duration) (KeyPair, e
 }
 
 // IssueClientWithRoles issues a client certificate with one or more roles. A validity of 0 means DefaultValidity.
-// If the only role is RoleWorker, the certificate names the worker with the ID name; see [FindWorkerID].
+// With RoleWorker and without RoleOperator, the certificate names the worker with the ID name; see [FindWorkerID].
 func (a *Authority) IssueClientWithRoles(name string, validity time.Duration, roles ...Role) (KeyPair, error) {
-	return a.issueClient(name, validity, roles, slices.Equal(roles, []Role{RoleWorker}))
+	return a.issueClient(name, validity, roles, slices.Contains(roles, RoleWorker) && !slices.Contains(roles, RoleOperator))
 }
 
-// IssueFrontend issues a certificate with RoleWorker that names no worker, for a client that acts for many.
-func (a *Authority) IssueFrontend(name string, validity time.Duration) (KeyPair, error) {
-	return a.issueClient(name, validity, []Role{RoleWorker}, false)
+// IssueFrontend issues a certificate with RoleWorker and otherRoles that names no worker, for a client that acts for many.
+func (a *Authority) IssueFrontend(name string, validity time.Duration, otherRoles ...Role) (KeyPair, error) {
+	roles := slices.DeleteFunc(slices.Clone(otherRoles), func(role Role) bool { return role == RoleWorker })
+	return a.issueClient(name, validity, slices.Insert(roles, 0, RoleWorker), false)
 }
 
 func (a *Authority) issueClient(name string, validity time.Duration, roles []Role, namesWorker bool) (KeyPair, error) {

@@ -26,7 +26,8 @@ import (
 // and the cause is logged once to slog.Default(). One limit comes from crypto/tls: a client other than termraft's own
 // transport and package remote keeps trusting the CA bundle of the time of this call.
 //
-// An HTTPS server reads its settings from the returned value, so modify that rather than a clone.
+// A server reads its settings from the returned value, so modify that rather than a clone. If it runs on a clone, it also calls
+// the clone's VerifyConnection and VerifyPeerCertificate, so a hook that both have is called twice.
 func LoadTLSConfig(files Files) (*tls.Config, error) {
 	roots := &reloader[x509.CertPool]{paths: []string{files.CA}, load: func() (*x509.CertPool, error) { return loadPool(files.CA) }}
 	certificate := &reloader[tls.Certificate]{
@@ -55,6 +56,7 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 		return certificate.getCurrent(), nil
 	}
+	trust.RegisterCertificateHook(config.GetClientCertificate)
 	config.GetConfigForClient = func(info *tls.ClientHelloInfo) (*tls.Config, error) {
 		if check := trust.GetOwnLeafCheck(info.Context()); check != nil {
 			checkHost.Store(&check)
@@ -63,7 +65,14 @@ func LoadTLSConfig(files Files) (*tls.Config, error) {
 		if trust.IsPeerHandshake(info.Context()) {
 			return nil, nil // keeps any hooks that the caller has set on a clone
 		}
+		serverConfig, err := getServerConfig(info)
+		if err != nil {
+			return nil, err
+		}
 		current := config.Clone()
+		if serverConfig != nil && serverConfig != config {
+			addVerifyHooks(current, serverConfig)
+		}
 		current.Certificates = nil // would take precedence over GetCertificate for a client that sends no server name
 		current.ClientCAs = trust.RefreshPool(current.ClientCAs)
 		if current.VerifyPeerCertificate != nil { // which a resumed session would bypass

@@ -32,7 +32,7 @@ func (c *Client) takeTLSSession(address string) *tlsSession {
 	}
 	session := &tlsSession{address: address}
 	if config.GetClientCertificate != nil {
-		if !trust.IsRegisteredPool(config.RootCAs) { // the hook is not that of package certs, and may depend on its argument
+		if !trust.IsRegisteredCertificateHook(config.GetClientCertificate) { // the hook is not that of package certs, and may depend on its argument
 			return nil
 		}
 		certificate, err := config.GetClientCertificate(new(tls.CertificateRequestInfo))

@@ -17,7 +17,10 @@ import (
 func TestSessionIsResumedOnlyIfNoCheckIsBypassed(t *testing.T) {
 	host := openSingleHost(t)
 	acceptAny := func([][]byte, [][]*x509.Certificate) error { return nil }
-	for _, change := range []string{"none", "server hook", "client hook", "other server configuration", "new certificate"} {
+	for _, change := range []string{
+		"none", "server hook", "client hook", "other server configuration", "new certificate",
+		"server hook on a clone", "client certificate hook",
+	} {
 		authority, staticConfig := newAuthority(t)
 		directory := t.TempDir()
 		require.NoError(t, authority.WriteFiles(directory))
@@ -34,6 +37,16 @@ func TestSessionIsResumedOnlyIfNoCheckIsBypassed(t *testing.T) {
 		switch change {
 		case "server hook":
 			serverConfig.VerifyPeerCertificate = acceptAny
+		case "server hook on a clone":
+			serverConfig = serverConfig.Clone()
+			serverConfig.VerifyPeerCertificate = acceptAny
+		case "client certificate hook":
+			clientConfig.GetClientCertificate = func(info *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+				if info.Context() == nil {
+					t.Error("GetClientCertificate was called outside a handshake")
+				}
+				return &clientConfig.Certificates[0], nil
+			}
 		case "client hook":
 			clientConfig.VerifyPeerCertificate = acceptAny
 		case "other server configuration":

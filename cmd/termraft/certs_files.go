@@ -26,7 +26,7 @@ type certificateSubject struct {
 	HostID *uint64 `json:"host_id,omitempty"`
 	// Roles is empty for the authority.
 	Roles []certs.Role `json:"roles,omitempty"`
-	// IsFrontend says that a certificate with only the role worker names no worker.
+	// IsFrontend says that a certificate with the role worker, and not operator, names no worker.
 	IsFrontend bool `json:"frontend,omitempty"`
 	// DNSNames also holds IP addresses, and omits the loopback names that every host certificate has.
 	DNSNames  []string `json:"names,omitempty"`
@@ -80,7 +80,7 @@ func issueKeyPairs(
 			err = errors.New("it has no role, and so no rights: remove its two files, and issue a new one with " +
 				"`termraft certs add-operator`, `add-worker` or `add-monitor`")
 		case subject.IsFrontend:
-			keyPairs[i].KeyPair, err = authority.IssueFrontend(clientName, validity)
+			keyPairs[i].KeyPair, err = authority.IssueFrontend(clientName, validity, subject.Roles...)
 		default:
 			keyPairs[i].KeyPair, err = authority.IssueClientWithRoles(clientName, validity, subject.Roles...)
 		}
@@ -144,7 +144,7 @@ func (s *certificateSubject) readCertificate() error {
 		return a.NotAfter.Compare(b.NotAfter)
 	}).NotAfter
 	s.readIdentities(certificate)
-	s.IsFrontend = slices.Equal(s.Roles, []certs.Role{certs.RoleWorker}) &&
+	s.IsFrontend = slices.Contains(s.Roles, certs.RoleWorker) && !slices.Contains(s.Roles, certs.RoleOperator) &&
 		certs.FindWorkerID(certificate, s.ClusterID) == ""
 	s.DNSNames = certificate.DNSNames
 	for _, address := range certificate.IPAddresses {

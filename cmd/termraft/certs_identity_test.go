@@ -43,10 +43,23 @@ func TestRenewalKeepsTheIdentityOfRenamedFiles(t *testing.T) {
 	}
 }
 
+func TestRenewalKeepsWhetherAWorkerWithTheMonitorRoleIsNamed(t *testing.T) {
+	t.Parallel()
+	for expected, names := range map[string][]string{"": nil, "w": {"termraft://worker-id/test/w"}} {
+		directory := writeForeignCertificate(t, "test", append(names, "termraft://worker/test/w", "termraft://monitor/test/w")...)
+		runOfflineCommand(t, 0, "", "certs", "renew", "--dir="+directory)
+		chain, err := certs.ReadCertificates(certs.LocateFiles(directory, "alice").Certificate)
+		require.NoError(t, err)
+		if id, roles := certs.FindWorkerID(chain[0], "test"), certs.ListRoles(chain[0], "test"); id != expected || len(roles) != 2 {
+			t.Errorf("the certificate has the worker ID %q and the roles %v, expected %q and both roles", id, roles, expected)
+		}
+	}
+}
+
 func TestRenewalThatWouldLoseANameIsRefused(t *testing.T) {
 	t.Parallel()
 	directory := writeForeignCertificate(t, "test",
-		"termraft://worker/test/w", "termraft://monitor/test/w", "termraft://worker-id/test/w")
+		"termraft://worker/test/w", "termraft://operator/test/w", "termraft://worker-id/test/w")
 	path := certs.LocateFiles(directory, "alice").Certificate
 	before, beforeErr := os.ReadFile(path)
 	runOfflineCommand(t, exitFailure, "termraft://worker-id/test/w", "certs", "renew", "--dir="+directory)

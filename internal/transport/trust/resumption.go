@@ -2,14 +2,26 @@ package trust
 
 import (
 	"context"
-	"crypto/x509"
+	"crypto/tls"
+	"reflect"
+	"sync"
 	"sync/atomic"
-	"weak"
 )
 
-// IsRegisteredPool reports whether pool was passed to RegisterPool.
-func IsRegisteredPool(pool *x509.CertPool) bool {
-	_, isRegistered := poolLoaders.Load(weak.Make(pool))
+// CertificateHook is the type of tls.Config.GetClientCertificate.
+type CertificateHook = func(*tls.CertificateRequestInfo) (*tls.Certificate, error)
+
+// certificateHooks is a set of code pointers, so the closures of one function literal share an element.
+var certificateHooks sync.Map
+
+// RegisterCertificateHook declares that hook, and every other closure of its function literal, ignores its argument.
+func RegisterCertificateHook(hook CertificateHook) {
+	certificateHooks.Store(reflect.ValueOf(hook).Pointer(), true)
+}
+
+// IsRegisteredCertificateHook reports whether RegisterCertificateHook has covered hook.
+func IsRegisteredCertificateHook(hook CertificateHook) bool {
+	_, isRegistered := certificateHooks.Load(reflect.ValueOf(hook).Pointer())
 	return isRegistered
 }
 
