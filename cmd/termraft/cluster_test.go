@@ -54,7 +54,7 @@ func expectResponse(t *testing.T, client *http.Client, method, url, body string,
 	waitUntil(t, url+" is available", func() bool {
 		request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 		require.NoError(t, err)
-		response, err := client.Do(request)
+		response, err := sendWithLeaseClock(client, request)
 		require.NoError(t, err)
 		content, err = io.ReadAll(response.Body)
 		require.NoError(t, errors.Join(err, response.Body.Close()))

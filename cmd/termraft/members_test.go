@@ -79,7 +79,7 @@ func callAnyHost(ctx context.Context, addresses []string, method, path string) b
 		if err != nil {
 			return false
 		}
-		response, err := http.DefaultClient.Do(request)
+		response, err := sendWithLeaseClock(http.DefaultClient, request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 }

@@ -273,7 +273,7 @@ func (l *taskLoad) callAnyHost(ctx context.Context, client *http.Client, method 
 		url := fmt.Sprintf("https://%s/v1/groups/%d/tasks/task-%d?lease_clock=0", address, 1+task%manualGroupCount, task)
 		request, _ := http.NewRequestWithContext(ctx, method, url, nil)
 		var response *http.Response
-		if response, err = client.Do(request); err != nil {
+		if response, err = sendWithLeaseClock(client, request); err != nil {
 			continue
 		}
 		body, readErr := io.ReadAll(response.Body)

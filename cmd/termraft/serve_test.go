@@ -74,7 +74,7 @@ func TestServeRequiresClientCertificateWithTLS(t *testing.T) {
 	authority, err := certs.NewAuthority("test", 0)
 	require.NoError(t, err)
 	hostKeys, hostErr := authority.IssueHost(1, certs.Options{})
-	clientKeys, clientErr := authority.IssueClient("client", 0)
+	clientKeys, clientErr := authority.IssueClient("verified", 0)
 	require.NoError(
 		t,
 		errors.Join(hostErr, clientErr, authority.WriteFiles(directory), hostKeys.WriteFiles(directory, "host")),
