@@ -11,6 +11,13 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
+// A batch is stored after the entry at which it reaches one of these limits, since it keeps every version of its keys.
+const (
+	maxBatchBytes, maxBatchRecords = 1 << 20, 4096
+	// maxRollbackBatchBytes applies to a batch that has had a rollback, since each one copies the batch and indexes it again.
+	maxRollbackBatchBytes = 1 << 10
+)
+
 // Batch collects changes of one group, which are stored atomically with its applied index. Its reads see them. It is
 // valid only during [Options].Apply, and copies the keys and the values that it gets.
 type Batch struct {
@@ -21,8 +28,10 @@ type Batch struct {
 	entry      termraft.Entry
 	entryStart batchPosition
 	index      recordIndex
-	// hasMerge and hasRangeDeletion may also describe records that have been rolled back.
-	hasMerge, hasRangeDeletion bool
+	tracked    trackedRanges
+	// hasMerge and tombstoneCount, which counts range tombstones, may also describe records that have been rolled back.
+	hasMerge, hasRollback bool
+	tombstoneCount        int
 }
 
 type batchPosition struct {
@@ -36,23 +45,21 @@ func (b *Batch) makeKey(key []byte) []byte {
 }
 
 // Set stores value under key.
-func (b *Batch) Set(key, value []byte) error { return b.changes.Set(b.makeKey(key), value, nil) }
+func (b *Batch) Set(key, value []byte) error {
+	key = b.makeKey(key)
+	b.tracked.recordWrite(key)
+	return b.changes.Set(key, value, nil)
+}
 
 // Merge combines value with that of key. Pebble's default operator appends it.
 func (b *Batch) Merge(key, value []byte) error {
-	b.hasMerge = true
-	return b.changes.Merge(b.makeKey(key), value, nil)
+	key, b.hasMerge = b.makeKey(key), true
+	b.tracked.recordWrite(key)
+	return b.changes.Merge(key, value, nil)
 }
 
 // Delete removes key, if it exists.
 func (b *Batch) Delete(key []byte) error { return b.changes.Delete(b.makeKey(key), nil) }
-
-// DeleteRange removes the keys from start to before end. A nil end is no bound.
-func (b *Batch) DeleteRange(start, end []byte) error {
-	b.hasRangeDeletion = true
-	lower, upper := b.group.keys.makeRange(start, end)
-	return b.changes.DeleteRange(lower, upper, nil)
-}
 
 // RunAfterStore calls hook once the batch is stored, so that the reads of its [Store] see it, and before its proposals
 // return. Hooks run in order on the goroutine of Apply. They do not run for a batch that fails or for a snapshot, and run
@@ -66,6 +73,10 @@ func (b *Batch) RollBackEntry() error {
 	if b.changes.Count() == b.entryStart.recordCount {
 		return nil
 	}
+	for _, record := range iterateRecords(b.changes.Repr(), b.entryStart.byteCount) {
+		b.tracked.recordRollback(record)
+	}
+	b.hasRollback = true
 	encoded := bytes.Clone(b.changes.Repr()[:b.entryStart.byteCount])
 	batchrepr.SetCount(encoded, b.entryStart.recordCount)
 	b.replaceChanges() // a Scan may still read the old batch, so that is not closed
@@ -74,7 +85,7 @@ func (b *Batch) RollBackEntry() error {
 
 func (b *Batch) resetChanges() {
 	b.replaceChanges()
-	b.hasMerge, b.hasRangeDeletion = false, false
+	b.hooks, b.hasMerge, b.hasRollback, b.tombstoneCount = nil, false, false, 0
 }
 
 func (b *Batch) replaceChanges() {
@@ -83,7 +94,14 @@ func (b *Batch) replaceChanges() {
 }
 
 func (b *Batch) isBufferable() bool {
-	return !b.hasMerge && !b.hasRangeDeletion && b.changes.Len() <= min(b.group.database.drainer.groupLimitBytes, maxBufferedBatchBytes)
+	return !b.hasMerge && b.tombstoneCount == 0 && b.changes.Len() <= min(b.group.database.drainer.groupLimitBytes, maxBufferedBatchBytes)
+}
+
+// isFull reports whether the batch must be stored before the next entry. The first read after each range tombstone
+// fragments all those of the batch.
+func (b *Batch) isFull() bool {
+	return b.changes.Len() >= maxBatchBytes || b.changes.Count() >= maxBatchRecords || b.tombstoneCount > 0 ||
+		b.hasRollback && b.changes.Len() >= maxRollbackBatchBytes
 }
 
 func (b *Batch) startEntry(entry termraft.Entry) {
@@ -97,7 +115,7 @@ func (b *Batch) getValue(key []byte) ([]byte, error) {
 		return b.group.readStoredValue(key)
 	}
 	fullKey := b.makeKey(key)
-	if !b.hasRangeDeletion && !b.group.database.hasCustomComparer {
+	if b.tombstoneCount == 0 && !b.group.database.hasCustomComparer {
 		switch record, isChanged := b.index.findLastRecord(b.changes.Reader(), fullKey); {
 		case !isChanged:
 			return b.group.readStoredValue(key)

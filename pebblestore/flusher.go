@@ -45,7 +45,9 @@ type flusher struct {
 	// flushEnded is closed at the end of the flush in progress, and nil without one.
 	flushEnded    atomic.Pointer[chan struct{}]
 	sublevelCount atomic.Int32
-	lastFlushTime atomic.Pointer[time.Time]
+	// tombstoneCount counts the range tombstones of commands since the last requested flush began.
+	tombstoneCount atomic.Int64
+	lastFlushTime  atomic.Pointer[time.Time]
 
 	// blockedCount counts the callers that wait for a flush, with all stalled writes as one.
 	blockedCount, failedFlushCount atomic.Int32
@@ -110,6 +112,7 @@ func (f *flusher) flushUntil(position uint64) error {
 		if !d.settings.DisableAutomaticCompactions {
 			time.Sleep(time.Duration(f.measureSublevels()-minSublevelsForDelay) * sublevelDelay)
 		}
+		f.tombstoneCount.Store(0)
 		position = f.writtenPosition.Load()
 		flushed, err = d.pebble.AsyncFlush()
 		return err

@@ -57,7 +57,7 @@ func (s *Store) addToBatch(key, value []byte) error { return s.batch.changes.Set
 // startClearingBatch starts a batch that deletes all values of the group.
 func (s *Store) startClearingBatch() error {
 	s.batch.resetChanges()
-	return s.batch.DeleteRange(nil, nil)
+	return s.batch.addTombstone(pebble.KeyRange{Start: s.keys.prefix, End: s.keys.limit})
 }
 
 // commitRestoredBatch stores stagedID, which is nil unless the state was staged.

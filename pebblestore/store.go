@@ -19,6 +19,9 @@ type Store struct {
 	batch Batch
 	// historyTag goes into the markers of the next batches.
 	historyTag string
+	// isApplying stays set after an ApplyBatch that has failed. lastChangeCount is changeCount after the last other one.
+	isApplying      bool
+	lastChangeCount uint64
 
 	// isPartial, which readMutex guards, keeps readers away from a half restored state.
 	isPartial bool
@@ -36,6 +39,7 @@ var (
 func (d *Database) NewStore(group termraft.GroupID) *Store {
 	s := &Store{groupState: d.getGroup(group)}
 	s.batch.Reader = Reader{group: s.groupState, source: &s.batch}
+	s.batch.tracked.compare = d.settings.Comparer.Compare
 	index, err := readAppliedIndex(d.pebble, &s.keys) // LoadAppliedIndex reports an error
 	s.isPartial = err != nil || index == partialIndex
 	return s
@@ -82,20 +86,40 @@ func (s *Store) setPartial(isPartial bool) {
 	s.isPartial = isPartial
 }
 
-// ApplyBatch implements [termraft.BatchApplier]. It does not sync, because the log has the entries.
+// ApplyBatch implements [termraft.BatchApplier]. It does not sync, because the log has the entries. It may store them in
+// several batches, so those before a failed one may be stored.
 func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
-	s.batch.resetChanges()
+	if s.isApplying || s.changeCount.Load() != s.lastChangeCount { // the ranges describe changes that are lost or replaced
+		s.batch.tracked.ranges = nil
+	}
+	s.isApplying = true
 	defer func() { s.batch.hooks, s.batch.entry = nil, termraft.Entry{} }()
+	s.batch.resetChanges()
 	for i, entry := range entries {
 		s.batch.startEntry(entry)
 		if values[i], err = s.database.options.Apply(&s.batch, entry); err != nil {
 			return err
 		}
+		if i < len(entries)-1 && s.batch.isFull() {
+			if err := s.storeBatch(); err != nil {
+				return err
+			}
+			s.batch.resetChanges()
+		}
 	}
-	if appliedIndex := entries[len(entries)-1].Index; s.batch.isBufferable() {
-		err = s.bufferChanges(s.batch.changes, appliedIndex, s.historyTag)
-	} else {
-		err = s.commitBatch(appliedIndex)
+	if err := s.storeBatch(); err != nil {
+		return err
+	}
+	s.isApplying, s.lastChangeCount = false, s.changeCount.Load()
+	return nil
+}
+
+// storeBatch stores the batch with the index of its current entry, and runs its hooks.
+func (s *Store) storeBatch() (err error) {
+	if s.batch.isBufferable() {
+		err = s.bufferChanges(s.batch.changes, s.batch.entry.Index, s.historyTag)
+	} else if err = s.commitBatch(s.batch.entry.Index); err == nil {
+		err = s.limitTombstones(s.batch.tombstoneCount)
 	}
 	if err != nil {
 		return err
