@@ -46,6 +46,7 @@ type Database struct {
 	flusher   *flusher
 	drainer   drainer
 	reclaimer reclaimer
+	rewrites  blobRewrites
 	workers   sync.WaitGroup
 	staging   staging
 	// disk is nil until a group has started.
@@ -53,6 +54,11 @@ type Database struct {
 
 	groupMutex sync.Mutex
 	groups     map[termraft.GroupID]*groupState
+
+	// stateIterators has a key for each *stateIterator that holds a snapshot.
+	stateIterators sync.Map
+	// hasClosedSnapshot says that one has ended since the garbageCollector's last check.
+	hasClosedSnapshot atomic.Bool
 
 	values         *valueCache
 	lastCacheEpoch atomic.Uint64
@@ -74,7 +80,7 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
 	d := &Database{options: options, groups: map[termraft.GroupID]*groupState{}}
-	d.flusher = newFlusher(d)
+	d.flusher, d.rewrites.database = newFlusher(d), d
 	d.reclaimer = reclaimer{isDue: make(chan struct{}, 1), pending: map[*groupState]struct{}{}}
 	d.drainer = drainer{isDue: make(chan struct{}, 1), dueTimes: map[*groupState]time.Time{}}
 	settings, cacheBytes := d.newSettings()
@@ -102,6 +108,9 @@ func Open(directory string, options Options) (*Database, error) {
 	d.workers.Go(d.flusher.runTimer)
 	d.workers.Go(func() { d.drainer.runWorker(d.flusher.ctx) })
 	d.workers.Go(func() { d.reclaimer.runWorker(d.flusher.ctx) })
+	if !settings.ReadOnly && !settings.DisableAutomaticCompactions {
+		d.workers.Go(func() { (&garbageCollector{database: d}).runWorker(d.flusher.ctx) })
+	}
 	return d, nil
 }
 
@@ -117,7 +126,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	}
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
 	d.directory = directory{fs: failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}, path: path}
-	settings.FS = &blobCheckingFS{d.directory.fs} // Pebble compares it, which a value of the program's filesystem may not allow
+	settings.FS = &blobCheckingFS{d.directory.fs, &d.rewrites} // Pebble compares it, which a value of the program's filesystem may not allow
 	d.tableFiles.directory, d.tableFiles.listingSemaphore = d.directory, make(chan struct{}, 1)
 	d.staging = staging{directory: d.directory.getChild(stagingDirectory), snapshots: map[stagedKey]stagedSnapshot{}}
 	found, err := d.directory.verifyOrQuarantine(settings)

@@ -32,7 +32,7 @@ type failureFS struct {
 // Open implements pebblevfs.FS.
 func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if err != nil || !isTableFile(name) {
+	if err != nil || !isTableFile(name) || isBlobFile(name) {
 		return file, err
 	}
 	return tableReader{File: file, path: name, options: fs.readerOptions}, nil
@@ -59,7 +59,13 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 	}
 	if isBlobFile(name) {
 		watched.usesReserve = true // blobWriter decides whether it may come to that
-		return &blobWriter{pacedFile: pacedFile{File: watched, database: fs.database, category: category}}, nil
+		writer := &blobWriter{pacedFile: pacedFile{File: watched, database: fs.database, category: category}}
+		if category == rewriteCategory {
+			output := &rewriteOutput{blobWriter: writer, path: name}
+			fs.database.rewrites.output.Store(output)
+			return output, nil
+		}
+		return writer, nil
 	}
 	if isTableFile(name) || category == restoreCategory {
 		return &pacedFile{File: watched, database: fs.database, category: category}, nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -40,8 +41,9 @@ type flusher struct {
 
 	// flushedPosition follows only the flushes that the flusher has requested.
 	writtenPosition, flushedPosition atomic.Uint64
-	// startedPosition and estimatedPosition are writtenPosition at the start of the last flush and of the last finished one.
+	// startedPosition is writtenPosition at the start of the last flush. estimatedPosition follows all flushes.
 	startedPosition, estimatedPosition atomic.Uint64
+	progress                           flushProgress
 	// flushEnded is closed at the end of the flush in progress, and nil without one.
 	flushEnded    atomic.Pointer[chan struct{}]
 	sublevelCount atomic.Int32
@@ -65,10 +67,19 @@ func newFlusher(database *Database) *flusher {
 	return f
 }
 
-// recordWrite must follow the commit of a batch, and returns its position.
-func (f *flusher) recordWrite(byteCount int) uint64 { return f.writtenPosition.Add(uint64(byteCount)) }
+// commitBatch commits changes without a sync, closes them, and returns their position.
+func (f *flusher) commitBatch(changes *pebble.Batch) (position uint64, err error) {
+	encoded := changes.Repr() // a large batch gives that up in Commit
+	err = changes.Commit(pebble.NoSync)
+	seqNum := batchrepr.ReadSeqNum(encoded) // that of the first record; a batch is never split between memtables
+	f.progress.mutex.Lock()
+	position = f.writtenPosition.Add(uint64(len(encoded)))
+	f.progress.addBatch(position-uint64(len(encoded)), position, seqNum)
+	f.progress.mutex.Unlock()
+	return position, errors.Join(err, changes.Close())
+}
 
-// estimateFlushedPosition may include the batches of the moment between the start of a flush and its event.
+// estimateFlushedPosition may be too low, but never too high.
 func (f *flusher) estimateFlushedPosition() uint64 {
 	return max(f.estimatedPosition.Load(), f.flushedPosition.Load())
 }
@@ -219,11 +230,12 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 	listener.FlushBegin = func(info pebble.FlushInfo) {
 		original.FlushBegin(info)
 		f.startedPosition.Store(f.writtenPosition.Load())
+		f.progress.closeSegment()
 		f.flushEnded.CompareAndSwap(nil, new(make(chan struct{})))
 	}
 	listener.FlushEnd = func(info pebble.FlushInfo) {
 		original.FlushEnd(info)
-		f.handleFlushEnd(info.Err)
+		f.handleFlushEnd(info.Output, info.Err)
 	}
 	listener.WriteStallBegin = func(info pebble.WriteStallBeginInfo) {
 		original.WriteStallBegin(info)
@@ -236,13 +248,13 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 }
 
 // handleFlushEnd also gets an error for a flush without output, after which flushUntil resets failedFlushCount.
-func (f *flusher) handleFlushEnd(err error) {
+func (f *flusher) handleFlushEnd(tables []pebble.TableInfo, err error) {
 	if ended := f.flushEnded.Swap(nil); ended != nil {
 		close(*ended)
 	}
 	switch d := f.database; {
 	case err == nil:
-		f.estimatedPosition.Store(f.startedPosition.Load())
+		f.estimatedPosition.Store(max(f.estimatedPosition.Load(), f.progress.recordFlush(tables)))
 		f.lastFlushTime.Store(new(time.Now()))
 		f.failedFlushCount.Store(0)
 	case !d.isOpen.Load() && errors.As(err, new(syscall.Errno)): // Open waits for the flush of a log

@@ -100,10 +100,9 @@ func (g *groupState) commitWithMarker(changes *pebble.Batch, appliedIndex uint64
 }
 
 // commitUnsynced must be called through runWrite.
-func (g *groupState) commitUnsynced(changes *pebble.Batch) error {
-	byteCount := changes.Len()
-	err := errors.Join(changes.Commit(pebble.NoSync), changes.Close())
-	g.writtenPosition, g.isFreshlyIngested = g.database.flusher.recordWrite(byteCount), false
+func (g *groupState) commitUnsynced(changes *pebble.Batch) (err error) {
+	g.isFreshlyIngested = false
+	g.writtenPosition, err = g.database.flusher.commitBatch(changes)
 	return err
 }
 

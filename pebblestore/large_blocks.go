@@ -48,9 +48,6 @@ func hasValidChecksum(data []byte) bool {
 
 // hasBlock reports whether the table's index lists handle. Any other range need not end with a checksum, and is left to Pebble.
 func (r tableReader) hasBlock(handle block.Handle) bool {
-	if isBlobFile(r.path) {
-		return true // Pebble reads only single blocks and the short footer
-	}
 	source, err := sstable.NewSimpleReadable(borrowedFile{r.File})
 	if err != nil {
 		return false

@@ -66,9 +66,10 @@ func (t *trackedRanges) recordWrite(key []byte) {
 
 // recordRollback must be called for each record that is rolled back.
 func (t *trackedRanges) recordRollback(record batchRecord) {
-	if record.kind == pebble.InternalKeyKindRangeDelete {
+	switch record.kind { //nolint:exhaustive // the others remove no key
+	case pebble.InternalKeyKindRangeDelete:
 		t.ranges = nil
-	} else if record.kind == pebble.InternalKeyKindDelete {
+	case pebble.InternalKeyKindDelete:
 		t.recordWrite(record.key)
 	}
 }

@@ -25,14 +25,15 @@ const (
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
 	// maxSublevelCount leaves room for the small flushes of many labels.
-	maxSublevelCount = 16
-	filterBitsPerKey = 10
+	maxSublevelCount   = 16
+	filterBitsPerKey   = 10
+	targetGarbageRatio = 0.25
 )
 
 // getValueSeparation keeps large values in blob files, which a compaction does not rewrite. They are rewritten once a
 // fraction of their bytes is garbage, such as the values of a deleted group.
 func (d *Database) getValueSeparation() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 0.25}
+	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: targetGarbageRatio}
 	if d.flusher.isSpaceScarce.Load() {
 		policy.TargetGarbageRatio = 0.02
 	}
@@ -68,6 +69,7 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	settings.EnsureDefaults()
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that an ingestion is durable when it returns
 	settings.EventListener = d.watchEvents(*settings.EventListener)
+	d.rewrites.addHandlers(settings)
 	cacheBytes = cmp.Or(d.options.CacheBytes, max(memoryBytes/cacheDivisor, DefaultCacheBytes))
 	blockCacheBytes := cacheBytes / blockCacheDivisor
 	if settings.Cache == nil {

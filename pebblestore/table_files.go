@@ -173,6 +173,17 @@ func (t *tableFiles) releaseTable(path string) {
 	})
 }
 
+// measureBytes includes the obsolete tables that Pebble still keeps.
+func (t *tableFiles) measureBytes() (byteCount uint64) {
+	for key := range t.tables.Range {
+		path, _ := key.(string)
+		if info, err := t.directory.fs.Stat(path); err == nil {
+			byteCount += uint64(info.Size())
+		}
+	}
+	return byteCount
+}
+
 func (t *tableFiles) stopTracking() {
 	if t.stopWatcher != nil {
 		t.stopWatcher()
