@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -87,7 +88,7 @@ func (m mountFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWrit
 // Link implements pebblevfs.FS. Pebble links the tables that it ingests.
 func (m mountFS) Link(oldName, name string) error {
 	err := m.runChecked(func() error { return m.FS.Link(oldName, name) })
-	if err == nil && isTableFile(name) {
+	if err == nil && isTableFile(name) && !strings.HasSuffix(oldName, linkSuffix) {
 		m.database.tableFiles.addTable(name, true)
 	}
 	return err
@@ -116,14 +117,14 @@ func (m mountFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.F
 // Remove implements pebblevfs.FS.
 func (m mountFS) Remove(name string) error {
 	m.database.appendedFiles.paths.Delete(name)
-	m.database.tableFiles.releaseTable(name)
+	m.database.tableFiles.removeTable(name)
 	return m.runChecked(func() error { return m.FS.Remove(name) })
 }
 
 // Rename implements pebblevfs.FS.
 func (m mountFS) Rename(oldName, name string) error {
 	m.database.appendedFiles.paths.Delete(oldName) // pebble.ArchiveCleaner moves obsolete files
-	m.database.tableFiles.releaseTable(oldName)
+	m.database.tableFiles.removeTable(oldName)
 	return m.runChecked(func() error { return m.FS.Rename(oldName, name) })
 }
 

@@ -69,14 +69,16 @@ func (d directory) verifyOrQuarantine(settings *pebble.Options) (found inventory
 	}
 	isMarked, err := d.hasEntry(quarantineMoving)
 	if err == nil && !settings.ReadOnly {
-		err = d.removeDamagedOptions()
+		err = errors.Join(d.removeLinks(), d.removeDamagedOptions())
 	}
 	if err != nil {
 		return found, err
 	}
 	damage := errors.New("an earlier run has found damage")
 	if !isMarked {
-		if found, damage = verifyDatabase(d.path, settings); !isDamage(damage) {
+		if found, damage = verifyDatabase(d.path, settings); damage == nil && !settings.ReadOnly {
+			return found, d.keepUnlistedTables(found.unlistedTables)
+		} else if !isDamage(damage) {
 			return found, damage
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"testing"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -17,15 +18,16 @@ import (
 
 // loadSample unpacks what release fd99a5c has written: a database in which groups 1 and 2 have 10 values in a table and
 // 10 in the log, and a snapshot of group 1. Never regenerate it.
-func loadSample(t *testing.T) pebblevfs.FS {
-	archive, err := zip.OpenReader("testdata/fd99a5c.zip")
+func loadSample(t *testing.T) pebblevfs.FS { return loadArchive(t, "testdata/fd99a5c.zip") }
+
+func loadArchive(t *testing.T, path string) pebblevfs.FS {
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	memory := pebblevfs.NewMem()
-	require.NoError(t, memory.MkdirAll("database", 0o755))
 	for _, file := range archive.File {
 		if !file.FileInfo().IsDir() {
 			content, err := fs.ReadFile(archive, file.Name)
-			require.NoError(t, err)
+			require.NoError(t, err, memory.MkdirAll(memory.PathDir(file.Name), 0o755))
 			writeFile(t, memory, file.Name, content)
 		}
 	}
@@ -84,4 +86,38 @@ func TestLostBatchesOfAnEarlierReleaseAreNoticed(t *testing.T) {
 	runSession(t, sample, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 1, 10) })
 	invertLastManifestRecord(t, sample)
 	runSession(t, sample, func(database *pebblestore.Database) { checkPrefix(t, database, 1) })
+}
+
+// Release d4f25662 has written the sample; never regenerate it. Groups 1 to 3 have 150 values, and group 4 a staged snapshot of
+// them. Group 2 has been restored, so that the other two share a blob file which that release rewrites without end.
+func TestDatabaseWithVirtualTablesOfAnEarlierReleaseOpensWholeAndBecomesIdle(t *testing.T) {
+	const keyCount = 150
+	expected := modelState{}
+	for index := 1; index <= keyCount; index++ {
+		expected[fmt.Sprintf("%09d", index)] = string(bytes.Repeat(fmt.Appendf(nil, "%04d", index), 500))
+	}
+	runInBubble(t, func(t *testing.T) {
+		var writeCount, rewriteCount atomic.Int64
+		sample := loadArchive(t, "testdata/d4f25662.zip")
+		for range 2 {
+			runSession(t, enableCompactions(countWrites(sample, &writeCount), &rewriteCount), func(database *pebblestore.Database) {
+				require.NoError(t, database.NewStore(4).CommitStaged(7))
+				for range 2 {
+					for group := termraft.GroupID(1); group <= 4; group++ {
+						store := database.NewStore(group)
+						label, labelErr := store.LoadLabel()
+						tag, tagErr := store.LoadHistoryTag()
+						require.NoError(t, labelErr, tagErr, store.View(expected.checkAllKeys))
+						if index := checkPrefix(t, database, group); index != keyCount || group != 4 && label+" "+tag != "label tag" {
+							t.Errorf("group %d has the applied index %d, the label %q and the tag %q", group, index, label, tag)
+						}
+					}
+					expectIdleDatabase(t, &writeCount)
+				}
+			})
+		}
+		if directories := listPaths(t, sample, "database", "quarantine"); len(directories) > 0 || rewriteCount.Load() > 4 {
+			t.Errorf("%d rewrites have left the directories %q, expected at most 4 and no quarantine", rewriteCount.Load(), directories)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -50,7 +51,9 @@ func measurePath(fs pebblevfs.FS, path string) (byteCount int64) {
 	if err != nil { // Pebble deletes files concurrently
 		return 0
 	}
-	if !info.IsDir() {
+	if strings.HasSuffix(path, ".link") { // a hard link takes no space
+		return 0
+	} else if !info.IsDir() {
 		return info.Size()
 	}
 	names, _ := fs.List(path)

@@ -16,18 +16,24 @@ import (
 )
 
 // buildPreviousProgram needs the history of the repository.
-func buildPreviousProgram(t *testing.T) string {
-	const script = `git -C .. archive 91aca88 | tar -x -C "$0" && cp -R testdata/previous "$0/pebblestore" &&
+func buildPreviousProgram(t *testing.T, revision string) string {
+	const script = `git -C .. archive "$1" | tar -x -C "$0" && cp -R testdata/previous "$0/pebblestore" &&
 		cd "$0/pebblestore" && GOWORK=off go build -o ../previous ./previous`
 	directory := t.TempDir()
-	if output, err := exec.Command("sh", "-c", script, directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("sh", "-c", script, directory, revision).CombinedOutput(); err != nil {
 		t.Fatalf("building the previous release failed with %v: %s", err, output)
 	}
 	return directory + "/previous"
 }
 
 func TestPreviousReleaseResumesTheDatabaseAndHandsItBack(t *testing.T) {
-	program, directory := buildPreviousProgram(t), t.TempDir()
+	for _, revision := range []string{"91aca88", "d4f25662"} {
+		t.Run(revision, func(t *testing.T) { checkRollback(t, buildPreviousProgram(t, revision)) })
+	}
+}
+
+func checkRollback(t *testing.T, program string) {
+	directory := t.TempDir()
 	snapshot := encodeSnapshotOfValues(t, 100, 8<<10)
 	for round := range 3 {
 		database, _, err := openWithFailures(pebblevfs.Default, directory)

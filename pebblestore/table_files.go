@@ -27,7 +27,7 @@ const (
 )
 
 // tableFiles keeps a descriptor of each table until Pebble removes it. If another program deletes a table, that
-// descriptor has the only copy of its content, from which the file is written again.
+// descriptor has the only copy of its content, from which the file is written again, unless its link in linkDirectory remains.
 type tableFiles struct {
 	directory directory
 	// tables maps a path to its *tableFile.
@@ -138,6 +138,7 @@ func (t *tableFiles) addTable(path string, isComplete bool) {
 	if table.descriptor == nil {
 		t.spareDescriptorCount.Add(1)
 	}
+	t.directory.addLink(path)
 	t.tables.Store(path, table)
 }
 
@@ -161,7 +162,7 @@ func (t *tableFiles) findDescriptor(path string) (descriptor *sharedDescriptor) 
 	return descriptor
 }
 
-// releaseTable must precede Pebble's own removal of path. It waits for a repair in progress.
+// releaseTable waits for a repair in progress.
 func (t *tableFiles) releaseTable(path string) {
 	t.accessTable(path, func(table *tableFile) {
 		if table.descriptor != nil {
@@ -184,10 +185,18 @@ func (t *tableFiles) measureBytes() (byteCount uint64) {
 	return byteCount
 }
 
+// removeTable must precede Pebble's own removal of path.
+func (t *tableFiles) removeTable(path string) {
+	if t.releaseTable(path); isTableFile(path) {
+		_ = t.directory.fs.Remove(t.directory.getLinkPath(path)) // it may be missing, and Close removes the rest
+	}
+}
+
 func (t *tableFiles) stopTracking() {
 	if t.stopWatcher != nil {
 		t.stopWatcher()
 		t.watcher.Wait()
+		_ = t.directory.removeLinks() // the next Open repeats it
 	}
 	for key := range t.tables.Range {
 		path, _ := key.(string)
@@ -244,12 +253,19 @@ func (t *tableFiles) repairTable(path string) (err error) {
 		if !table.isComplete {
 			return
 		}
-		if _, err = t.directory.fs.Stat(path); errors.Is(err, fs.ErrNotExist) && table.descriptor != nil {
+		if _, err = t.directory.fs.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return
+		}
+		if t.directory.restoreFromLink(path) == nil {
+			table.failedCopy, err = failedCopy{}, nil
+		} else if table.descriptor != nil {
 			guard.GetDefaultLogger().Warn("a table of the database has been deleted, so it is being written again", "path", path)
 			retryDelay := min(max(2*table.failedCopy.retryDelay, maxListingAge), maxRetryDelay)
 			table.failedCopy = failedCopy{}
 			if err = t.copyTable(table, path); err != nil {
 				table.failedCopy = failedCopy{err: err, failedAt: time.Now(), retryDelay: retryDelay}
+			} else {
+				t.directory.addLink(path)
 			}
 		}
 	})

@@ -80,7 +80,7 @@ func (d tableLosingDisk) OpenDatabase(host termraft.HostID) (termrafttest.Databa
 	if d.losingHosts[host] {
 		delete(d.losingHosts, host)
 		paths := listPaths(d.t, d.fs, "database", ".sst")
-		require.NoError(d.t, d.fs.Remove(paths[len(paths)-1]))
+		removeDatabaseFiles(d.t, d.fs, d.fs.PathBase(paths[len(paths)-1]))
 		defer checkQuarantinedTables(d.t, d.fs, len(paths)-1)
 	}
 	return d.pebbleDisk.OpenDatabase(host)

@@ -13,9 +13,11 @@ import (
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
+// removeDatabaseFiles removes the second links of tables too, so that only the database's descriptors have their content.
 func removeDatabaseFiles(t *testing.T, memory pebblevfs.FS, namePart string) {
 	for _, path := range listPaths(t, memory, "database", namePart) {
-		if err := memory.Remove(path); !errors.Is(err, fs.ErrNotExist) { // Pebble removes obsolete files concurrently
+		_ = memory.Remove(memory.PathJoin("database", "links", memory.PathBase(path)+".link")) // only the tables of an open database have one
+		if err := memory.Remove(path); !errors.Is(err, fs.ErrNotExist) {                       // Pebble removes obsolete files concurrently
 			require.NoError(t, err)
 		}
 	}

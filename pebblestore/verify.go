@@ -36,6 +36,8 @@ type inventory struct {
 	serials map[termraft.GroupID]uint64
 	// unchainedGroups lists the groups whose last batch has no marker.
 	unchainedGroups []termraft.GroupID
+	// unlistedTables has the names of the tables that the manifest lacks.
+	unlistedTables []string
 }
 
 // verifyDatabase checks the chains of all groups. It must precede a writable open, which deletes the tables that a
@@ -55,6 +57,7 @@ func verifyDatabase(path string, settings *pebble.Options) (found inventory, err
 	if err := (directory{fs: settings.FS, path: path}).verifyBlobFiles(source); err != nil {
 		return found, err
 	}
+	found.unlistedTables = findUnlistedTables(source, names)
 	for next := termraft.GroupID(0); ; next++ {
 		group, isFound, err := findGroup(source, next)
 		if !isFound {
