@@ -77,8 +77,11 @@ func (g *Group) submitWithReport(call *request.Request) {
 type reportingQuota Group
 
 // Release implements request.Quota.
-func (q *reportingQuota) Release(call *request.Request) {
-	q.handle.Quota.Release(call)
+func (q *reportingQuota) Release(call *request.Request) { q.handle.Quota.Release(call) }
+
+// RecordResult implements request.Quota.
+func (q *reportingQuota) RecordResult(call *request.Request) {
+	q.handle.Quota.RecordResult(call)
 	(*Group)(q).reportIfSlow(context.Background(), call)
 }
 

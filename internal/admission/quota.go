@@ -25,11 +25,11 @@ const (
 	chargeIntakeLimit
 )
 
-// HostQuota counts the bytes of a host's calls that have no result yet. Any goroutine may use it.
+// HostQuota counts the bytes of a host's calls until they have ended and their data is dropped. Any goroutine may use it.
 type HostQuota struct {
 	LimitBytes        int
 	GroupCount, Bytes atomic.Int64
-	// BlockedCount is the number of those calls for which a goroutine waits.
+	// BlockedCount is the number of calls for which a goroutine waits.
 	BlockedCount atomic.Int64
 	// LimitedGroupCount is the number of groups that admit less than their share of LimitBytes.
 	LimitedGroupCount atomic.Int64
@@ -87,7 +87,7 @@ func (q *GroupQuota) SetLimit(limitBytes int) {
 	}
 }
 
-// Charge counts a call that has not been submitted, until it ends. It reports false, and charges nothing, if the group
+// Charge counts a call that has not been submitted, until its Release. It reports false, and charges nothing, if the group
 // has no room. isBatchTail marks the members of a batch after the first, which the first has passed the limits for.
 func (q *GroupQuota) Charge(call *request.Request, isBatchTail bool) bool {
 	size := request.GetSize(call.Data)
@@ -176,8 +176,10 @@ func (q *GroupQuota) countRefusal(kind request.Kind) {
 }
 
 // Release implements request.Quota.
-func (q *GroupQuota) Release(call *request.Request) {
-	q.addBytes(call, -request.GetSize(call.Data))
+func (q *GroupQuota) Release(call *request.Request) { q.addBytes(call, -request.GetSize(call.Data)) }
+
+// RecordResult implements request.Quota.
+func (q *GroupQuota) RecordResult(call *request.Request) {
 	if call.IsBlocking {
 		q.Host.BlockedCount.Add(-1)
 	}
@@ -191,7 +193,7 @@ func (q *GroupQuota) Release(call *request.Request) {
 }
 
 // TakeFailure reports whether a proposal has failed since the previous call, other than by a refusal. Such a proposal
-// may have been cancelled in a queue, where its data is no longer charged.
+// may have been cancelled in a queue, where it stays charged until a pass drops it.
 func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false) }
 
 // TakeRefusal reports whether a proposal has been refused since the previous call.

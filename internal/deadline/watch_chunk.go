@@ -33,7 +33,7 @@ func (c *watchChunk) expireCalls(expiredBefore time.Duration) (hasCalls bool) {
 		slot := &c.slots[i]
 		if call := slot.Load(); call != nil && c.earliestStart <= expiredBefore && call.RetainIfPublished(slot) {
 			if call.StartedAt <= expiredBefore {
-				call.Abort(request.ErrTimeout)
+				call.Abandon(request.ErrTimeout)
 			}
 			call.Release()
 		}

@@ -57,7 +57,9 @@ func (b *backlog) selectPass(now, electionTimeout time.Duration, arrivals []loop
 		call := next.Request
 		// An old proposal would be appended, and then time out. Enough calls remain for the backlog to last.
 		isLate := now-next.startedAt > electionTimeout && b.waiting.GetLength() > 2*maxPassSubmissions
-		if isLate && call.Kind == request.KindPropose && call.Fence == 0 {
+		if call.HasDeadline() && call.IsDone() { // it must not take the turn of a call that still waits
+			call.Drop()
+		} else if isLate && call.Kind == request.KindPropose && call.Fence == 0 {
 			call.Abort(request.ErrOverloaded)
 		} else {
 			selected = append(selected, next.Submission)

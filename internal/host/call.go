@@ -59,7 +59,7 @@ func (c pendingCall) waitForResult(ctx context.Context) *request.Result {
 	select {
 	case <-c.request.GetDoneChannel():
 	case <-ctx.Done():
-		c.request.Abort(ctx.Err())
+		c.request.Abandon(ctx.Err())
 	}
 	return c.request.GetResult()
 }

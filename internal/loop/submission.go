@@ -34,6 +34,9 @@ func (l *Loop) handleSubmission(submission Submission) {
 		l.stopReplica(r, false)
 		call.Complete(wire.Position{}, nil, nil)
 		return
+	case call.IsDone():
+		call.Drop()
+		return
 	case !r.calls.EnforceFence(call):
 		return
 	}

@@ -21,11 +21,18 @@ func (t *Tracker) getExpiryCutoff() time.Duration {
 func (t *Tracker) ExpireRequests() {
 	e := t.host.Environment
 	expiredBefore := t.getExpiryCutoff()
-	enforceDeadline := func(call *request.Request) bool {
+	abandonIfExpired := func(call *request.Request) {
 		if call.HasDeadline() && call.StartedAt <= expiredBefore {
-			call.Abort(request.ErrTimeout)
+			call.Abandon(request.ErrTimeout)
 		}
-		return !call.IsDone()
+	}
+	enforceDeadline := func(call *request.Request) bool {
+		abandonIfExpired(call)
+		isDone := call.IsDone()
+		if isDone {
+			call.Drop()
+		}
+		return !isDone
 	}
 	// A pass over a backlog costs a cache miss for each proposal. While the backlog drains, refuseLateProposals ends its
 	// proposals before their deadline, so only a cancellation requires the pass.
@@ -36,11 +43,12 @@ func (t *Tracker) ExpireRequests() {
 	filterPending(&t.proposals.urgent, enforceDeadline)
 	t.filterReadsAndOperations(enforceDeadline)
 	for _, committed := range t.proposals.committed.GetItems() {
-		committed.useRequest(func(call *request.Request) { enforceDeadline(call) })
+		committed.useRequest(abandonIfExpired)
 	}
 	t.expireDelegatedEntries()
 	// An attempt outlasts its call, because it is still queued somewhere and must keep its part of the window.
 	t.filterAttempts(func(call *request.Request) bool {
-		return enforceDeadline(call) || e.Now-call.StartedAt < maxAttemptAge*e.ElectionTimeout
+		abandonIfExpired(call)
+		return e.Now-call.StartedAt < maxAttemptAge*e.ElectionTimeout || enforceDeadline(call)
 	})
 }

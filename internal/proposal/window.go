@@ -23,7 +23,8 @@ func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPendin
 	}
 	isAtCeiling := false
 	isAllowed := func(call *request.Request) bool {
-		isAllowed := hasHighPriority(call) || p.window.IsBelowCeiling() || t.mayHaveLostAttempts()
+		// A high proposal raises the ceiling, which must not let an ordinary one pass those that are held.
+		isAllowed := hasHighPriority(call) || !isAtCeiling && (p.window.IsBelowCeiling() || t.mayHaveLostAttempts())
 		isAtCeiling = isAtCeiling || !isAllowed
 		return isAllowed
 	}

@@ -1,6 +1,7 @@
 package proposal
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,8 +10,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-func TestOnlyHighProposalsPassTheCeiling(t *testing.T) {
-	leader, follower := electLeader(t)
+// electLeaderUnderCeiling returns a leader whose ceiling admits one ordinary proposal at a time.
+func electLeaderUnderCeiling(t *testing.T) (leader, follower *testHost) {
+	leader, follower = electLeader(t)
 	flooded, e := admission.Window{Host: &leader.host.Load}, leader.host.Environment
 	for _, latency := range []time.Duration{time.Millisecond, time.Second, time.Second} {
 		e.Now += 2 * latency
@@ -20,6 +22,30 @@ func TestOnlyHighProposalsPassTheCeiling(t *testing.T) {
 		flooded.IsBelowCeiling()
 	}
 	follower.host.Environment.Now = e.Now
+	return leader, follower
+}
+
+func TestProposalDoesNotPassOneThatTheCeilingHasHeld(t *testing.T) {
+	leader, _ := electLeaderUnderCeiling(t)
+	firstIndex := leader.raft.GetLastIndex() + 1
+	leader.submitCall(&request.Request{Data: []byte("a")})
+	leader.submitCall(&request.Request{Data: []byte("b")})
+	leader.submitCall(&request.Request{Data: []byte(strings.Repeat("h", 2000)), Priority: request.PriorityHigh}) // raises the limit
+	leader.submitCall(&request.Request{Data: []byte("c")})
+	leader.Flush(false)
+	var order []byte
+	for _, entry := range leader.raft.GetEntries(firstIndex) {
+		if entry.Data[0] != 'h' {
+			order = append(order, entry.Data[0])
+		}
+	}
+	if len(order) == 0 || !strings.HasPrefix("abc", string(order)) {
+		t.Errorf("the ordinary proposals were appended in the order %q, expected a prefix of \"abc\"", order)
+	}
+}
+
+func TestOnlyHighProposalsPassTheCeiling(t *testing.T) {
+	leader, follower := electLeaderUnderCeiling(t)
 	lastIndex := leader.raft.GetLastIndex()
 	for _, call := range []*request.Request{{}, {}, {Priority: request.PriorityHigh}, {Priority: request.PriorityHigh}} {
 		leader.submitCall(call)

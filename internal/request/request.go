@@ -54,7 +54,9 @@ type Listener interface{ HandleDone() }
 
 // Quota counts the bytes of requests.
 type Quota interface {
-	// Release is called once, when the request has its result.
+	// RecordResult is called once, when the request has its result.
+	RecordResult(*Request)
+	// Release is called once: at the same time, or after [Request.Abandon] when the host drops the request.
 	Release(*Request)
 }
 
@@ -68,7 +70,7 @@ type Request struct {
 	StartedAt time.Duration
 	// Batch, if set, lists requests that are appended together or not at all. Only the first is submitted.
 	Batch     *[]*Request
-	Quota     Quota // or nil
+	Quota     Quota // or nil; the mutex guards it from the submission on
 	Kind      Kind
 	EntryKind wire.EntryKind
 	// Priority and Caller select the request's share of each queue; see GetFlow.
@@ -128,13 +130,15 @@ func (r *Request) IsDone() bool { return r.done.Load() }
 func (r *Request) GetResult() *Result { return &r.result }
 
 // BeginAttempt records that the request, and the rest of its batch, may be appended from now on. It reports false,
-// and the request must not be appended, if the request has already ended.
+// and the request must not be appended, if the request has already ended. It has then been dropped.
 func (r *Request) BeginAttempt(now time.Duration) bool {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	if r.done.Load() {
+		r.mutex.Unlock()
+		r.Drop()
 		return false
 	}
+	defer r.mutex.Unlock()
 	r.possibleAppends++
 	r.attemptedAfter = r.getOffset(now)
 	for _, member := range r.getRestOfBatch() {
@@ -185,13 +189,14 @@ func (r *Request) MarkCommitted(position wire.Position, now time.Duration) {
 func (r *Request) Complete(position wire.Position, value any, err error) {
 	r.mutex.Lock()
 	if r.done.Load() {
+		r.releaseQuota()
 		r.mutex.Unlock()
 		return
 	}
 	r.result = Result{
 		Outcome: Committed, IsApplied: true, Index: position.Index, Term: position.Term, Value: value, Err: err,
 	}
-	r.finishAndUnlock()
+	r.finishAndUnlock(false)
 }
 
 // CopyResult ends a request that was never submitted with the result of source, which is done. Only the simulator
@@ -199,33 +204,54 @@ func (r *Request) Complete(position wire.Position, value any, err error) {
 func (r *Request) CopyResult(source *Request) {
 	r.mutex.Lock()
 	r.result = source.result
-	r.finishAndUnlock()
+	r.finishAndUnlock(false)
 }
 
 // Abort ends the request with cause and with the outcome that is certain at this moment. If the request was never
-// attempted, that also ends the rest of its batch.
-func (r *Request) Abort(cause error) {
+// attempted, that also ends the rest of its batch. It releases the quota, so the caller must keep r no longer.
+func (r *Request) Abort(cause error) { r.end(cause, false) }
+
+// Abandon is Abort for a request that the loop or an apply worker may still hold, with its data. It stays charged until
+// that holder's Abort, Complete or Drop, so that canceled calls cannot exceed the quota.
+func (r *Request) Abandon(cause error) { r.end(cause, true) }
+
+// Drop is Abort for a request that is done.
+func (r *Request) Drop() { r.end(nil, false) }
+
+func (r *Request) end(cause error, isHeld bool) {
 	r.mutex.Lock()
-	if r.done.Load() {
-		r.mutex.Unlock()
-		return
-	}
-	r.result.Err = cause
 	isUnattempted := r.result.Outcome != Committed && r.possibleAppends == 0
-	if isUnattempted {
-		r.result.Outcome = NotLeader
+	if r.done.Load() {
+		if cause = r.result.Err; !isHeld {
+			r.releaseQuota()
+		}
+		r.mutex.Unlock()
+	} else {
+		if r.result.Err = cause; isUnattempted {
+			r.result.Outcome = NotLeader
+		}
+		r.finishAndUnlock(isHeld)
 	}
-	r.finishAndUnlock()
 	if isUnattempted {
 		for _, member := range r.getRestOfBatch() {
-			member.Abort(cause)
+			member.end(cause, isHeld)
 		}
 	}
 }
 
-func (r *Request) finishAndUnlock() {
+func (r *Request) releaseQuota() {
 	if r.Quota != nil {
 		r.Quota.Release(r)
+		r.Quota = nil
+	}
+}
+
+func (r *Request) finishAndUnlock(isHeld bool) {
+	if r.Quota != nil {
+		r.Quota.RecordResult(r)
+	}
+	if !isHeld {
+		r.releaseQuota()
 	}
 	if r.slot != nil {
 		r.slot.Store(nil)

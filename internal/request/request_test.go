@@ -43,6 +43,8 @@ type countingListener struct{ atomic.Int64 }
 
 func (l *countingListener) HandleDone() { l.Add(1) }
 
+func (l *countingListener) RecordResult(*Request) {}
+
 func (l *countingListener) Release(*Request) { l.Add(1) }
 
 func TestRacingEndsGiveOneTrueResult(t *testing.T) {

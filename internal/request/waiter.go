@@ -13,7 +13,7 @@ type waiter chan struct{}
 // HandleDone implements Listener.
 func (w waiter) HandleDone() { w <- struct{}{} }
 
-// WaitUntilDone blocks until r, which must have no listener, is done. If cancelled is closed first, it aborts r with the
+// WaitUntilDone blocks until r, which must have no listener, is done. If cancelled is closed first, it abandons r with the
 // result of getCause.
 func (w *Waiters) WaitUntilDone(r *Request, cancelled <-chan struct{}, getCause func() error) {
 	if r.IsDone() {
@@ -30,7 +30,7 @@ func (w *Waiters) WaitUntilDone(r *Request, cancelled <-chan struct{}, getCause 
 		select {
 		case <-done:
 		case <-cancelled:
-			r.Abort(getCause())
+			r.Abandon(getCause())
 			<-done // otherwise the signal would end the wait of the next request
 		}
 	}

@@ -111,7 +111,7 @@ func (w *world) issueRandomCall(r *replica) {
 	if w.drawChance(0.03) {
 		r.process.schedule(w.drawDuration(w.settings.diskDelay), func() {
 			c.isCancelled = true
-			c.submitted.Abort(errCancelled)
+			c.submitted.Abandon(errCancelled)
 		})
 	}
 }
