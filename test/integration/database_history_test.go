@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
@@ -79,6 +81,75 @@ func TestSoleVoterWithTheDatabaseOfACopyWaitsForItsOwn(t *testing.T) {
 			c.runTagged(databases, "third")
 			expectEqual(t, "commands", fmt.Sprint(databases[0].getCommands()), "[first second third]")
 		})
+	})
+}
+
+// runDrillOnAnImage commits "first" on the sole voter, and then "drill" on an image of it, after idleRunCount runs. The
+// image runs without an adoption, so its labels are the original's. It returns both databases.
+func (c *directoryCluster) runDrillOnAnImage(idleRunCount int) (drill *directoryCluster, own, foreign []*commandDatabase) {
+	c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
+	c.stopAllHosts()
+	own = []*commandDatabase{{}}
+	c.runTagged(own, "first")
+	drill, foreign = c.takeImages(), []*commandDatabase{own[0].cloneDatabase()}
+	clear(drill.addresses)
+	drill.runIdleTerms(foreign, idleRunCount)
+	drill.runTagged(foreign, "drill")
+	return drill, own, foreign
+}
+
+func (c *directoryCluster) runIdleTerms(databases []*commandDatabase, count int) {
+	for range count {
+		c.runTagged(databases)
+	}
+}
+
+// forgottenTermCount exceeds the number of terms whose starts a replica remembers after their compaction.
+const forgottenTermCount = 12
+
+// The original no longer remembers the start of the term in which the drill has written.
+func TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand(t *testing.T) {
+	runVariants(t, map[string][]string{
+		"the last command has an earlier index": {"second"},
+		"the last command has the same index":   {"second", "third"},
+		"no command follows the copy":           nil,
+	}, func(t *testing.T, commands []string) {
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			_, own, foreign := c.runDrillOnAnImage(1)
+			c.runTagged(own, commands...)
+			c.runIdleTerms(own, forgottenTermCount)
+			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+			c.runTagged(own, "last")
+			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
+			expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
+		})
+	})
+}
+
+// A Restore stores the tag of its snapshot's term, which can begin after the last command. See
+// journal/bugs/forgotten-term-admits-a-copy.md.
+func TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms(t *testing.T) {
+	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			drill, own, foreign := c.runDrillOnAnImage(0)
+			drill.runIdleTerms(foreign, 1)
+			foreign[0].storeTag()
+			c.runTagged(own, "second")
+			c.runIdleTerms(own, forgottenTermCount)
+			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+		})
+	})
+}
+
+// The replica has forgotten the term of the tag, as in TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms.
+func TestRestoredDatabaseIsResumedAfterManyTerms(t *testing.T) {
+	runDeployment(t, 1, nil, func(c *directoryCluster) {
+		_, own, _ := c.runDrillOnAnImage(0)
+		c.runIdleTerms(own, 1)
+		own[0].storeTag()
+		c.runIdleTerms(own, forgottenTermCount)
+		c.runTagged(own, "second")
+		expectEqual(c.T, "commands", fmt.Sprint(own[0].getCommands()), "[first second]")
 	})
 }
 
