@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -38,6 +39,56 @@ func TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster(t *testing.T) {
 func TestEmptyHostDoesNotJoinARetiredClusterWhoseCatalogServes(t *testing.T) {
 	runDeployment(t, 3, placement{1: {3}}, func(c *directoryCluster) {
 		c.startBesideRetiredHost(func() { c.checkError(c.hosts[3].RebuildCatalog(c.newContext(), 1, 2)) })
+	})
+}
+
+// runRetiredHosts replaces the cluster by one with the same id. It then stops all hosts, empties host 7, and gives
+// hosts 5 and 6 their retired volumes, which hold the majority of group 1.
+func runRetiredHosts(t *testing.T, test func(c *directoryCluster)) {
+	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+		c.commitCommand(5, 1, "in the retired cluster")
+		c.stopAllHosts()
+		retired5, retired6 := c.cloneDisk(5), c.cloneDisk(6)
+		c.wipeHosts(c.hostIDs...)
+		c.deployGroups(placement{1: {5, 6, 7}, 2: {1, 2, 3}})
+		c.stopAllHosts()
+		c.wipeHosts(7)
+		c.disks[5], c.disks[6] = retired5, retired6
+		test(c)
+	})
+}
+
+func TestEmptyHostDoesNotJoinRetiredHostsThatHaveMetTheirSuccessor(t *testing.T) {
+	runRetiredHosts(t, func(c *directoryCluster) {
+		c.startHosts(listHosts(1, 6)...)
+		time.Sleep(recoveryBound)
+		c.stopAllHosts()
+		c.startHosts(5, 6, 7)
+		time.Sleep(2 * recoveryBound)
+		c.expectNoAnswers(1, 7)
+		expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
+	})
+}
+
+// Hosts 1 to 4 have run on retired volumes, and then on their own again.
+func TestEmptiedVoterRejoinsAfterRetiredHostsHaveBeenReplaced(t *testing.T) {
+	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+		c.stopAllHosts()
+		retired := maps.Clone(c.disks)
+		c.wipeHosts(c.hostIDs...)
+		c.deployGroups(placement{1: {5, 6, 7}})
+		for range 2 {
+			c.stopHosts(1, 2, 3, 4)
+			for _, host := range listHosts(1, 4) {
+				c.disks[host], retired[host] = retired[host], c.disks[host]
+			}
+			c.startHosts(1, 2, 3, 4)
+			time.Sleep(recoveryBound)
+		}
+		c.stopHosts(1, 2, 3, 4)
+		c.wipeHosts(7)
+		c.startHosts(7)
+		c.waitForCommands(7, 1, "first")
 	})
 }
 
