@@ -64,6 +64,16 @@ func TestLogBesideAnUnconfirmedCopyIsFreedWhenSpaceIsScarce(t *testing.T) {
 	})
 }
 
+// The volume's size is unknown, so the log has its ordinary bound. See journal/remaining-losses.md.
+func TestWrongStateDoesNotReplaceTheLastCorrectOneAfterItsLogIsFreed(t *testing.T) {
+	expectDatabaseScriptFailure(t, "the correct state on host 2", func(s *script) {
+		s.copyWrongState()
+		s.growLog(60)
+		s.getHost(2).start()
+		s.requireAlways(15*electionTimeout, "the correct state on host 2", func() bool { return s.getReplica(2).state.deviation == 0 })
+	})
+}
+
 func TestCorrectDatabaseIsSentAfterItsObjectorHasCrashed(t *testing.T) {
 	expectDatabaseScriptFailure(t, "commits nothing", func(s *script) {
 		s.outdateLog(3)

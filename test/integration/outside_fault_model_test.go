@@ -39,12 +39,7 @@ func (c *directoryCluster) expectHaltOfOneSide(witness, other hostID) {
 // Hosts 2 and 3 store the same bytes as after a crash at the time of the image. See journal/bugs/unwitnessed-rollback.md.
 func TestRollbackHaltsOneSideAndDeletesNothingWhenItsWitnessReturns(t *testing.T) {
 	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-		c.stopHosts(2)
-		time.Sleep(recoveryBound)
-		image := c.cloneDisk(3)
-		c.commitCommand(1, 1, "second")
-		c.stopHosts(1, 3)
-		c.disks[3] = image
+		c.rollBackWithoutAWitness()
 		c.startHosts(2, 3)
 		c.waitForVoters(2, 3)
 		c.commitCommand(2, 1, "forked")
@@ -138,15 +133,7 @@ func TestEmptyHostThatJoinedARetiredClusterHaltsWhenItsClusterReachesIt(t *testi
 
 // Both clusters have had seven hosts. Host 7 first sees the same as in TestEmptiedVoterRejoinsTwoVotersWithoutTheCatalog.
 func TestEmptyHostThatJoinedTwoRetiredHostsHaltsWhenMostOfItsPeersAnswer(t *testing.T) {
-	runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
-		c.commitCommand(5, 1, "in the retired cluster")
-		c.stopAllHosts()
-		retired5, retired6 := c.cloneDisk(5), c.cloneDisk(6)
-		c.wipeHosts(c.hostIDs...)
-		c.deployGroups(placement{1: {5, 6, 7}, 2: {1, 2, 3}})
-		c.stopAllHosts()
-		c.wipeHosts(7)
-		c.disks[5], c.disks[6] = retired5, retired6
+	runRetiredHosts(t, func(c *directoryCluster) {
 		c.startHosts(5, 6, 7)
 		c.waitForCommands(7, 1, "first", "in the retired cluster")
 		c.startHosts(1, 2, 3, 4)

@@ -13,32 +13,37 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// Each synctest bubble starts at the same time.
-func TestSecondRestoreHasHigherTermsThanOneWhoseClockWasAhead(t *testing.T) {
-	var backup []byte
-	var usedTerm uint64
-	restoreBackup := func(t *testing.T, clusterID string) {
-		restored, err := restoreWithUsedTerm(t, clusterID, backup, usedTerm)
-		requireNoError(t, err)
-		restored.startHosts(1)
-		restored.waitForVoters(1)
-		usedTerm = restored.expectTermAbove(1, usedTerm)
-	}
+func startRestoredHost(t *testing.T, clusterID string, backup []byte, usedTerm uint64) *directoryCluster {
+	restored, err := restoreWithUsedTerm(t, clusterID, backup, usedTerm)
+	requireNoError(t, err)
+	restored.startHosts(1)
+	restored.waitForVoters(1)
+	return restored
+}
+
+// restoreWithClockAhead returns a backup, and the term of a restore of it that a later synctest bubble's clock is an hour
+// behind, because each bubble starts at the same time.
+func restoreWithClockAhead(t *testing.T) (backup []byte, usedTerm uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newDirectoryCluster(t, "original", 1, 1)
 		c.startNewCluster(1)
 		c.waitForVoters(1)
 		backup = c.takeBackup(1, termraft.BackupOptions{})
 		time.Sleep(time.Hour)
-		restoreBackup(t, "second")
+		usedTerm = startRestoredHost(t, "second", backup, 0).expectTermAbove(1, 0)
 	})
+	return backup, usedTerm
+}
+
+func TestSecondRestoreHasHigherTermsThanOneWhoseClockWasAhead(t *testing.T) {
+	backup, usedTerm := restoreWithClockAhead(t)
 	synctest.Test(t, func(t *testing.T) {
 		options := termraft.RestoreOptions{DataDir: filepath.Join(t.TempDir(), "data"), ClusterID: "third", HostID: 1}
 		_, err := termraft.RestoreDataDir(options, bytes.NewReader(backup))
 		expectMessage(t, err, "--used-term", "--trust-clock")
 		_, err = os.Stat(options.DataDir)
 		expectError(t, err, fs.ErrNotExist)
-		restoreBackup(t, "third")
+		startRestoredHost(t, "third", backup, usedTerm).expectTermAbove(1, usedTerm)
 	})
 }
 
