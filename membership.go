@@ -60,12 +60,11 @@ func (g *Group) MoveMember(ctx context.Context, old, replacement HostID) error {
 		isVoter := func(id HostID) bool {
 			return slices.ContainsFunc(checked.Voters, func(voter wire.Member) bool { return HostID(voter.Host) == id })
 		}
-		if isVoter(old) && isVoter(replacement) {
-			return fmt.Errorf("%w: hosts %d and %d are both voters, so the group would lose a voter; "+
-				"if that is intended, run `termraft members remove %[2]d` (Group.RemoveMember)", ErrInvalidChange, old, replacement)
-		}
 		err := fmt.Errorf("%w: host %d does not know the members of group %d", ErrInvalidChange, g.host.ID(), g.ID())
-		if index := checked.Position.Index; checked.HasHost(wire.HostID(old)) {
+		if index := checked.Position.Index; isVoter(old) && isVoter(replacement) {
+			err = fmt.Errorf("%w: hosts %d and %d are both voters, so the group would lose a voter; "+
+				"if that is intended, run `termraft members remove %[2]d` (Group.RemoveMember)", ErrInvalidChange, old, replacement)
+		} else if checked.HasHost(wire.HostID(old)) {
 			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeAdd, index, replacement, old))
 		} else if index != 0 {
 			err = g.changeMembership(ctx, g.newConditionalChange(ctx, wire.ChangeRemove, index, old))

@@ -78,12 +78,12 @@ func (g *Group) UnregisterClient(ctx context.Context, client ClientID) error {
 // [NotLeader] describes this call alone, not earlier ones. A call that ends between commit and apply is [Unknown].
 // Stop retrying after [ErrClientEvicted], [ErrSequenceExpired] or [ErrSequenceReused].
 func (g *Group) ProposeOnce(ctx context.Context, client ClientID, sequence uint64, data []byte) (Result, error) {
-	return g.call(ctx, g.prepareSessionProposal(request.Acquire(), newSessionCommand(client, sequence, data)))
+	return g.call(ctx, g.prepareSessionProposal(request.Acquire(), g.newSessionCommand(client, sequence, data)))
 }
 
 // ProposeOnceAsync is [Group.ProposeOnce] without the wait.
 func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) *Future {
-	operation := newSessionCommand(client, sequence, data)
+	operation := g.newSessionCommand(client, sequence, data)
 	if g.host.quota.IsLimiting() && operation.Validate() == nil && g.refuseEarly(data) {
 		return &g.refusal
 	}
@@ -92,8 +92,11 @@ func (g *Group) ProposeOnceAsync(client ClientID, sequence uint64, data []byte) 
 	return g.submit(future)
 }
 
-func newSessionCommand(client ClientID, sequence uint64, data []byte) session.Operation {
-	return session.Operation{Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data}
+func (g *Group) newSessionCommand(client ClientID, sequence uint64, data []byte) session.Operation {
+	return session.Operation{
+		Kind: session.KindCommand, Client: uint64(client), Argument: sequence, Data: data,
+		HasDoubleChecksum: g.host.registry.IsProtocol7Finalized(),
+	}
 }
 
 // prepareSessionProposal applies the size limit of a plain proposal to the operation's Data.

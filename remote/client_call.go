@@ -132,6 +132,10 @@ func (c *Client) unlockAndRunCallbacks() {
 	}
 	batch, _ := callbackPool.Get().(*[]callback)
 	*batch, c.callbacks = c.callbacks, (*batch)[:0]
+	if c.ctx.Err() == nil { // Close waits for the batch, also on the goroutine of a timer or of a caller
+		c.goroutines.Add(1)
+		defer c.goroutines.Done()
+	}
 	c.mutex.Unlock()
 	for index := range *batch {
 		if done, attempt := (*batch)[index].done, &(*batch)[index].attempt; done != nil {
@@ -311,15 +315,22 @@ func (c *Client) failCall(call *call, cause error) {
 	}
 	if cause == nil {
 		cause = call.lastErr
-		// One host's lack of a replica says nothing about the group.
-		if errors.Is(cause, ErrGroupNotFound) && !c.isGroupMissing(call) {
+		// One host's lack of a replica, or of watches, says nothing about the group.
+		if errors.Is(cause, ErrGroupNotFound) && !c.isGroupMissing(call) || errors.Is(cause, termraft.ErrNotWatchable) && !call.isValueLost() {
 			cause = termraft.ErrTimeout
 		}
 	}
-	c.finishCall(call, &Reply{
+	reply := Reply{
 		Outcome: call.outcome, Index: call.index, Term: call.term,
 		Err: &requestError{outcome: call.outcome, cause: cause, message: message},
-	})
+	}
+	// A watch repeats its opening without an error, so only the observer can learn that it reaches no host.
+	if c.config.ObserveAttempt != nil && call.opcode == opcodeWatch && call.attemptCount == 0 {
+		c.callbacks = append(c.callbacks, callback{attempt: Attempt{
+			Reply: reply, Request: call.request, SentAt: call.startedAt, EndedAt: time.Now(),
+		}})
+	}
+	c.finishCall(call, &reply)
 }
 
 func (c *Client) finishCall(call *call, reply *Reply) {

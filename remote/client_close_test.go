@@ -2,6 +2,7 @@ package remote
 
 import (
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,5 +32,23 @@ func TestReplicaReleasesTheValuesOfClosedClients(t *testing.T) {
 		if growth := measureLiveHeapMebibytes() - initialSize; growth > clientCount/2 {
 			t.Errorf("the live heap has grown by %d MiB, expected at most %d", growth, clientCount/2)
 		}
+	})
+}
+
+func TestCloseWaitsForTheCallbackOfADeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{}, ignoreRequest)
+		request := mockRead
+		request.Deadline = time.Now().Add(time.Millisecond)
+		var hasReturned atomic.Bool
+		client.Send(request, func(Response) {
+			time.Sleep(2 * time.Millisecond) // as if its goroutine were descheduled
+			hasReturned.Store(true)
+		})
+		time.Sleep(2 * time.Millisecond)
+		if err := client.Close(); err != nil || !hasReturned.Load() {
+			t.Errorf("Close has returned %v before the end of a callback", err)
+		}
+		time.Sleep(time.Second)
 	})
 }

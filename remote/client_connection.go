@@ -51,9 +51,9 @@ type clientConnection struct {
 	needsSlot      atomic.Bool
 	// isDialled says that the host's kernel has accepted the connection.
 	isDialled atomic.Bool
-	// A chunk of a large write, or a part of a large reply, has been transferred since the monitor's last check.
-	hasWrittenChunk, hasReadChunk atomic.Bool
-	pacer                         hold.Pacer
+	// A chunk of a large write, a part of a large reply, or any input has been transferred since the monitor's last check.
+	hasWrittenChunk, hasReadChunk, hasInput atomic.Bool
+	pacer                                   hold.Pacer
 }
 
 // isWaiting reports whether the host owes an answer.
@@ -114,12 +114,12 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.ClientSessionCache = session
 	}
-	// Every packet of a large reply is progress. On a slow link, a chunk or a TLS record can take longer than a stall.
+	// No packet is silence, and one of a large reply is progress. On a slow link, a frame or a TLS record can take seconds.
 	isInLargeFrame := false
 	socket := observedConn{rawio.Wrap(rawConn), func() {
-		if isInLargeFrame {
+		connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
+		if connection.hasInput.Store(true); isInLargeFrame {
 			connection.hasReadChunk.Store(true)
-			connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
 		}
 	}}
 	conn, err := wrapTLS(socket, tlsConfig, connection.address, func() { c.recordQueueNotice(connection, queueNoticeTimeout) })
@@ -231,7 +231,6 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	connection.silentCheckCount = 0
-	connection.receivedAge.Store(int64(now.Sub(connection.openedAt)))
 	hasLookup, hasAttempt := false, false
 	for index := range replies {
 		reply := &replies[index]

@@ -219,7 +219,7 @@ func (n *clientConnection) creditTransfers() {
 	if n.hasReadChunk.Swap(false) {
 		n.silentCheckCount, n.stalledCheckCount = 0, 0
 	}
-	if n.hasWrittenChunk.Swap(false) {
+	if hasInput := n.hasInput.Swap(false); n.hasWrittenChunk.Swap(false) || hasInput && n.isEstablished {
 		n.silentCheckCount = 0
 	}
 }

@@ -169,3 +169,15 @@ func TestLargeReplyAtOneMegabitHasOneAttempt(t *testing.T) {
 		}
 	})
 }
+
+func TestReplyBelowOneChunkArrivesOverAVerySlowLink(t *testing.T) {
+	host := acceptSessions(func(conn net.Conn, reply wireReply) {
+		reply.Reply = Reply{Outcome: termraft.Committed, Value: Value{Data: make([]byte, 60_000)}}
+		_, _ = conn.Write(appendReply(nil, &reply))
+	})
+	synctest.Test(t, func(t *testing.T) {
+		client, _, _ := newMockClient(t, ClientConfig{}, host)
+		limitBandwidth(client, 128e3/8)
+		require.NoError(t, client.Do(t.Context(), mockRead).Err)
+	})
+}

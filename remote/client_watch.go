@@ -49,7 +49,10 @@ func (c *Client) WatchEvents(
 				return
 			}
 			clusterErr := c.checkReplicasRemain(group)
-			if err = cmp.Or(ctx.Err(), clusterErr, err); ctx.Err() != nil || clusterErr != nil || isFinalWatchError(err, stream != nil) {
+			if !errors.Is(err, ctx.Err()) { // the error of an opening adds why it has been waiting
+				err = cmp.Or(ctx.Err(), clusterErr, err)
+			}
+			if ctx.Err() != nil || clusterErr != nil || isFinalWatchError(err, stream != nil) {
 				yield(termraft.Event{}, fmt.Errorf("remote: watch group %d: %w", group, err))
 				return
 			}
@@ -87,6 +90,7 @@ func (w *clientWatch) openStream(ctx context.Context) (*watchStream, error) {
 		return nil, err
 	}
 	stream := &watchStream{group: w.group, isReadable: make(chan struct{}, 1)}
+	stream.hasCursor.Store(w.request.cursor != termraft.Cursor{})
 	opening := &call{
 		request: Request{Group: w.group, Operation: OperationWatch, Data: w.request.encode()},
 		opcode:  opcodeWatch, stream: stream, excluded: w.excluded,
@@ -110,6 +114,7 @@ func (w *clientWatch) yieldEvents(ctx context.Context, stream *watchStream, yiel
 			if event, payload, err = decodeEvent(payload); cmp.Or(err, ctx.Err()) != nil {
 				return cmp.Or(err, ctx.Err())
 			}
+			stream.hasCursor.Store(event.Cursor != termraft.Cursor{})
 			if w.request.cursor = event.Cursor; event.Kind != eventProgress && !yield(event, nil) {
 				return nil
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -21,6 +22,8 @@ type watchStream struct {
 	id         uint64
 	// avoidsLeader says that the leader has failed to serve this watch, so that a move to it would be undone.
 	avoidsLeader bool
+	// hasCursor says that the caller has taken the whole state, which a move would otherwise restart.
+	hasCursor atomic.Bool
 	// payloads holds the encoded events that the caller has not taken. The watch's window bounds them.
 	payloads   fifo.Queue[[]byte]
 	err        error // follows payloads
@@ -153,7 +156,7 @@ func (c *Client) isNeededByWatches(connection *clientConnection) bool {
 	for _, stream := range connection.streams {
 		leader := c.routes[stream.group].leader
 		if leader == nil || leader == connection.endpoint || !leader.isReady() || !leader.isHealthy || leader.isSlow() ||
-			stream.avoidsLeader || c.config.ReadFromAnyReplica {
+			stream.avoidsLeader || !stream.hasCursor.Load() || c.config.ReadFromAnyReplica {
 			return true
 		}
 	}

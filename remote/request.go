@@ -95,7 +95,7 @@ type Response struct {
 type Attempt struct {
 	Reply
 	Request Request
-	// Number counts the attempts of a request from 1.
+	// Number counts the attempts of a request from 1. It is 0, as is Host, if a watch has reached no host for RetryTimeout.
 	Number          int
 	Host            termraft.HostID
 	SentAt, EndedAt time.Time

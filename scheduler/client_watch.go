@@ -30,7 +30,8 @@ type Assignment struct {
 
 // WatchAssignments yields the current assignments of worker, or of all workers if that is empty, and then each later start
 // and end. Each start is yielded once, and is followed by its end before the worker's next attempt at that task. An assignment
-// is left out only if it has ended before the client could learn of it. The errors are those of remote.Client.WatchEvents.
+// is left out only if it has ended before the client could learn of it. One that was made before the upgrade to 0.5.0 was
+// finalized has the attempt 0, and is ended and started again after a long outage. The errors are those of remote.Client.WatchEvents.
 func (c *Client) WatchAssignments(ctx context.Context, group termraft.GroupID, worker string) iter.Seq2[Assignment, error] {
 	return func(yield func(Assignment, error) bool) {
 		keys := termraft.KeySet{IsPrefix: true}
@@ -111,7 +112,7 @@ func (w *assignmentWatch) startAssignment(ctx context.Context, event *termraft.E
 	attempt, specSize := reader.readNumber(), reader.readNumber()
 	if known, isKnown := w.attempts[event.Key]; reader.failed {
 		return fmt.Errorf("scheduler: the event of key %q has a malformed value of %d bytes", event.Key, len(event.Data))
-	} else if isKnown && known == attempt {
+	} else if isKnown && known == attempt && attempt != 0 { // the attempt 0 may be another assignment
 		return nil
 	}
 	if err := w.endAssignment(event.Key); err != nil {

@@ -28,7 +28,12 @@ type Operation struct {
 	Client   uint64
 	Argument uint64
 	Data     []byte
+	// HasDoubleChecksum selects what a Table stores of a KindCommand. It needs protocol version 7; see computeChecksum.
+	HasDoubleChecksum bool
 }
+
+// doubleChecksumFlag, in the encoded kind, is Operation.HasDoubleChecksum.
+const doubleChecksumFlag = 1 << 7
 
 // maxOperationHeaderBytes covers the kind, the client and the longest varint.
 const maxOperationHeaderBytes = 1 + 8 + 10
@@ -40,13 +45,20 @@ func (o Operation) Encode() []byte {
 
 // AppendHeader appends the part of Encode's result that precedes Data.
 func (o Operation) AppendHeader(buffer []byte) []byte {
-	return wire.AppendUvarint(wire.AppendFixed64(append(buffer, byte(o.Kind)), o.Client), o.Argument)
+	kind := byte(o.Kind)
+	if o.HasDoubleChecksum {
+		kind |= doubleChecksumFlag
+	}
+	return wire.AppendUvarint(wire.AppendFixed64(append(buffer, kind), o.Client), o.Argument)
 }
 
 // DecodeOperation reads the result of Encode. The operation's Data aliases data.
 func DecodeOperation(data []byte) (Operation, error) {
 	d := wire.NewDecoder(data)
 	o := Operation{Kind: Kind(d.ReadUint8()), Client: d.ReadFixed64(), Argument: d.ReadUvarint()}
+	if o.Kind == KindCommand|doubleChecksumFlag {
+		o.Kind, o.HasDoubleChecksum = KindCommand, true
+	}
 	o.Data = d.ReadRaw(uint64(d.Len()))
 	if err := d.Err(); err != nil {
 		return o, fmt.Errorf("session operation: %w", err)

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"errors"
 	"fmt"
+	"hash/crc32"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -139,21 +140,30 @@ func (t *Table) Record(position wire.Position, operation Operation) Effect {
 
 func (c *client) recordCommand(position wire.Position, operation Operation) Effect {
 	sequence := operation.Argument
-	checksum := wire.UpdateChecksum(0, operation.Data)
 	r := c.getRecord(sequence)
 	isNew := r.sequence < sequence
 	switch {
 	case isNew:
 		r.sequence = sequence
 		r.position = position
-		r.checksum = checksum
+		r.checksum = computeChecksum(operation.Data, operation.HasDoubleChecksum)
 	case r.sequence > sequence:
 		return newRefusal(fmt.Errorf("%w: sequence is %d, but %d has been applied and window is %d",
 			ErrSequenceExpired, sequence, r.sequence, len(c.records)))
-	case r.checksum != checksum:
+	case r.checksum != computeChecksum(operation.Data, true) && r.checksum != computeChecksum(operation.Data, false):
 		return newRefusal(fmt.Errorf("%w: sequence %d, at index %d", ErrSequenceReused, sequence, r.position.Index))
 	}
 	return Effect{IsNewCommand: isNew, result: Result{Position: r.position}, client: c, record: r}
+}
+
+// computeChecksum identifies a command. All commands that end in their own CRC have the same one, so isDouble adds a CRC
+// with another polynomial. A retry may differ from its original in isDouble.
+func computeChecksum(command []byte, isDouble bool) uint32 {
+	checksum := wire.UpdateChecksum(0, command)
+	if isDouble {
+		checksum ^= crc32.ChecksumIEEE(command)
+	}
+	return checksum
 }
 
 func (t *Table) hasCapacityFor(window uint64) bool { return t.cost+window+ClientOverhead <= Capacity }

@@ -2,8 +2,10 @@ package termraft_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -58,6 +60,30 @@ func TestProposeOnceReportsOriginalAcrossRestartsAndSnapshots(t *testing.T) {
 			c.Fatalf("the duplicate is %+v, expected %+v", restored, original)
 		}
 		c.expectCommandsEverywhere("first", "once")
+	})
+}
+
+func TestReusedSequenceIsRefusedForCommandsThatEndInTheirChecksum(t *testing.T) {
+	runRecoveryTest(t, 1, 1, func(c *directoryCluster) {
+		for _, polynomial := range []uint32{crc32.Castagnoli, crc32.IEEE} {
+			appendChecksum := func(command string) string {
+				return string(binary.LittleEndian.AppendUint32([]byte(command), crc32.Checksum([]byte(command), crc32.MakeTable(polynomial))))
+			}
+			client := c.registerClient(1)
+			c.expectOnce(1, client, 1, appendChecksum("pay 10"), termraft.Committed, nil)
+			c.expectOnce(1, client, 1, appendChecksum("pay 10"), termraft.Committed, nil)
+			c.expectOnce(1, client, 1, appendChecksum("pay 99"), termraft.Unknown, termraft.ErrSequenceReused)
+		}
+	})
+}
+
+func TestRetryAcrossTheFinalizationIsADuplicate(t *testing.T) {
+	runUnfinalizedCluster(t, func(c *directoryCluster) {
+		client := c.registerClient(1)
+		original := c.expectOnce(1, client, 1, "once", termraft.Committed, nil)
+		c.checkError(c.hosts[1].FinalizeUpgrade(c.newContext()))
+		time.Sleep(recoveryBound)
+		expectEqual(c.T, "the index of the retry", c.expectOnce(1, client, 1, "once", termraft.Committed, nil).Index, original.Index)
 	})
 }
 

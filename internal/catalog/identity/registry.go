@@ -52,6 +52,7 @@ type Registry struct {
 	catalogState atomic.Pointer[catalogstate.State]
 	// isProtocol6Finalized is the durable wire.HostState.IsProtocol6Finalized.
 	isProtocol6Finalized atomic.Bool
+	isProtocol7Finalized atomic.Bool
 }
 
 // RegistryConfig holds the settings of a Registry.
@@ -216,6 +217,7 @@ func NewRegistry(config RegistryConfig, state *wire.HostState) (*Registry, error
 		config: config, content: content, incarnation: state.Incarnation, revision: 1, processes: map[wire.HostID]Process{},
 	}
 	r.isProtocol6Finalized.Store(state.IsProtocol6Finalized)
+	r.isProtocol7Finalized.Store(content.MinProtocolVersion >= catalogstate.Protocol7Rules)
 	r.previousProcess, r.content.Process = content.Process, config.Process
 	if state.Incarnation == 0 {
 		r.foreignHosts = map[wire.HostID]uint64{}
@@ -241,6 +243,7 @@ func (r *Registry) Update(change func(*Content)) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change(&r.content)
+	r.isProtocol7Finalized.Store(r.content.MinProtocolVersion >= catalogstate.Protocol7Rules)
 	r.revision++
 	return r.revision
 }

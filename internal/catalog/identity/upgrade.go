@@ -11,6 +11,9 @@ import (
 // IsProtocol6Finalized reports whether this host has durably stored that the cluster refuses protocol version 5.
 func (r *Registry) IsProtocol6Finalized() bool { return r.isProtocol6Finalized.Load() }
 
+// IsProtocol7Finalized reports, without a lock, whether this host knows that the cluster refuses protocol version 6.
+func (r *Registry) IsProtocol7Finalized() bool { return r.isProtocol7Finalized.Load() }
+
 // FinalizeProtocol6 raises the minimum protocol version to 6. Only the agent calls it.
 func (r *Registry) FinalizeProtocol6() {
 	if r.GetMinProtocolVersion() < catalogstate.Protocol6Rules {
