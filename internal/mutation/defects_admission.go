@@ -12,7 +12,7 @@ var admissionDefects = []defect{
 	{"window limits the quota during a burst", "admission/window.go", " && now-w.backlogSince >= burstDuration", ""},
 	{"ceiling follows the flood", "admission/ceiling.go", "c.limitBytes > minCeilingBytes {", "false {"},
 	{"ceiling throttles the usual load", "admission/ceiling.go", "c.rate < minRateMultiple*c.calmRate", "false"},
-	{"high calls wait for the ceiling", "proposal/window.go", "hasHighPriority(call) || p.window", "p.window"},
+	{"high calls wait for the ceiling", "proposal/window.go", "hasHighPriority(call) || !isAtCeiling", "!isAtCeiling"},
 	{"window has no limit", "admission/window.go", "return w.usedBytes <= w.getLimit() &&", "return true ||"},
 	{"windows keep their ratios", "admission/window.go", "min(1+meanBytes/usedBytes, maxWeight)", "min(1+meanBytes, 1)"},
 	{"cut-off host counts as overloaded", "admission/window.go", "!hasBacklog || !isSaturated", "!hasBacklog"},

@@ -3,10 +3,10 @@ package raft
 // IsReplaying reports whether the state machine has yet to restore the snapshot, or to apply the entries that were
 // committed when a leader first contacted this run of the replica. That target does not move with the commit index, so
 // a replica reaches it under continuous load. HasApplyFault covers one that falls behind afterwards. A learner must also
-// apply its membership: it may have been removed and added again within one run, and must not vote if an entry halts it.
+// apply all before its membership: it may have been removed and added again in one run, and must not vote if an entry halts it.
 func (r *Replica) IsReplaying() bool {
 	return r.applied < max(r.applyTarget, r.log.base.Index) ||
-		r.applied < r.membership.Position.Index && findLearner(r.membership, r.environment.Host) >= 0
+		r.applied+1 < r.membership.Position.Index && findLearner(r.membership, r.environment.Host) >= 0
 }
 
 // IsCatchingUp reports whether the replica has a backlog from its start, or follows a leader whose log is far ahead.

@@ -5,7 +5,7 @@ Found by a model that tested membership changes. It removed a replica that kept 
 **Cause.** A replica counts as caught up once it has applied what was committed at its first contact with a leader. That target is set once for each run, so
 the returning replica reported itself ready with its whole backlog unapplied.
 
-**Fix.** A learner is replaying until it has applied its latest membership. Resetting the target at a removal would miss a replica that never learned of its removal.
+**Fix.** A learner is replaying until it has applied everything before its latest membership. Resetting the target at a removal would miss a replica that never learned of its removal.
 
 **Cost.** A promotion waits for the learner's `Apply`, as that of a new replica did already.
 
