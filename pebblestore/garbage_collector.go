@@ -16,6 +16,8 @@ const (
 	garbageCheckInterval = time.Second
 	// garbagePauseFactor leaves the collector's compactions a fifth of the time.
 	garbagePauseFactor = 4
+	// maxInputBytes is about the size of a table and of those that it overlaps in the next level, which is ten times as large.
+	maxInputBytes = 16 * targetFileBytes
 )
 
 // garbageCollector starts the compactions that Pebble would start only after further writes. A deleted or overwritten value
@@ -138,24 +140,26 @@ func (c *garbageCollector) selectTable(levels [][]pebble.SSTableInfo, criteria g
 	return selected
 }
 
-// countInputBytes returns the size of the tables that overlap table. A compaction does not copy their blob files.
+// countInputBytes returns the size of the tables that overlap table, up to maxInputBytes. A compaction does not copy their blob files.
 func (c *garbageCollector) countInputBytes(levels [][]pebble.SSTableInfo, table *pebble.SSTableInfo) (byteCount uint64) {
 	compare := c.database.settings.Comparer.Compare
 	for _, tables := range levels {
 		for i := range tables {
 			if other := &tables[i]; compare(other.Smallest.UserKey, table.Largest.UserKey) <= 0 && compare(table.Smallest.UserKey, other.Largest.UserKey) <= 0 {
-				byteCount += other.Size
+				if byteCount += other.Size; byteCount >= maxInputBytes {
+					return maxInputBytes
+				}
 			}
 		}
 	}
 	return byteCount
 }
 
+// compactTable names only the table's first key, so that Pebble takes one table of each level, as in its own compactions. The
+// whole range of a table in level 0 could be that of the database, whose compaction would hold up those of later flushes.
 func (c *garbageCollector) compactTable(ctx context.Context, table *pebble.SSTableInfo) error {
-	d, start, end := c.database, table.Smallest.UserKey, table.Largest.UserKey
-	if d.settings.Comparer.Equal(start, end) {
-		end = append(slices.Clip(end), 0)
-	}
+	d, start := c.database, table.Smallest.UserKey
+	end := append(slices.Clip(start), 0)
 	if table.Virtual {
 		// Pebble only moves a table that no other one overlaps. The database has no range keys, so this record changes no read.
 		changes := d.pebble.NewBatch()

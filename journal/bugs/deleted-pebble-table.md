@@ -11,7 +11,7 @@
 - **First attempt.** It had no timer. Real hosts with few writes made no checkpoint, so their tables stayed missing.
 - **Cost.** One more descriptor for each table, up to an eighth of the limit; one goroutine; a listing of the directory each second and after
   each change of it; one `Stat` for each sync.
-- **Limit.** A kill within a second of the deletion is like a deletion on a stopped host. If a table has no descriptor, or its copy does not fit,
+- **Limit,** since removed by [second links](kill-after-a-deleted-pebble-table.md). A kill within a second of the deletion is like a deletion on a stopped host. If a table has no descriptor, or its copy does not fit,
   the sync fails. In these cases the next start quarantines the database, and the other replicas restore it.
   The start then keeps the other tables (`TestKillDirectlyAfterTheDeletionOfATableKeepsTheOtherTables`), and peers refill the
   database (`TestPeersRefillADatabaseThatHasLostATable`). A shorter interval would only narrow that window.

@@ -9,6 +9,6 @@
   mismatch only if the table's index lists exactly that range as a block, so another read pattern cannot look like damage. With a damaged
   value of 4 MiB, a real host now exits after 0.14 s, and serves again after 0.84 s.
 - **Cost.** A second CRC of each large block that is read from disk. The error no longer says whether a single bit has flipped.
-- **Limit.** The blob files of Pebble's value separation, which is off by default, are left to Pebble.
+- **Limit.** Blob files were first left to Pebble. Their large blocks are now verified too, in `blobReader`.
 - **Why it stays.** It repeats two private constants of Pebble's table format. But without it the stall of minutes returns, on a host that reports itself ready.
 - **Tests.** `large_damage_test.go`. The first test's timeout went from 3 s to a minute, since it now has to pass on a busy machine.

@@ -24,7 +24,7 @@ an earlier release has written get a marker and a flush at the first `Open`. Tha
 three runs on a busy machine. `Open` reads Pebble's log twice.
 
 **What remains.** A gap from before the first `Open` of this release leaves no trace. If no batch follows the lost manifest record,
-the database is a correct prefix, so the host restores it or waits, but Pebble deletes the unlisted table.
+the database is a correct prefix, so the host restores it or waits, and the unlisted table is [quarantined](pebble-deletes-unlisted-tables.md).
 
 **Tests.** `TestDamagedFileLeavesAPrefixOfEachGroup`, `TestMissingManifestMarkerKeepsTheTables`,
 `TestLostBatchesOfAnEarlierReleaseAreNoticed`. `TestDatabaseAndSnapshotOfAnEarlierReleaseOpenWhole` checks the compatibility.
