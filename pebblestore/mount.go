@@ -71,6 +71,9 @@ func (m mountFS) createChecked(name string, create func() (pebblevfs.File, error
 		return tableWriter{File: file, tables: tables, path: name}, nil
 	}
 	m.database.appendedFiles.addPath(name)
+	if number, isManifest := parseManifestNumber(m.PathBase(name)); isManifest {
+		return &manifestWriter{File: file, directory: directory{fs: m, path: m.PathDir(name)}, number: number}, nil
+	}
 	return file, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -75,17 +76,32 @@ func TestObsoleteTablesLoseTheirLinks(t *testing.T) {
 	})
 }
 
-func TestTablesOfADamagedLastManifestRecordAreKept(t *testing.T) {
-	for _, isDamaged := range []bool{false, true} {
-		memory := pebblevfs.NewCrashableMem()
+func TestTablesOfADamagedOrLostManifestRecordAreKept(t *testing.T) {
+	for _, damage := range []string{"none", "inverted", "lost"} {
+		memory, isDamaged := pebblevfs.NewCrashableMem(), damage != "none"
+		var manifestPath string
+		var earlierManifest []byte
 		for range 2 {
-			runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 2000) })
+			runSession(t, memory, func(database *pebblestore.Database) {
+				appendValues(t, database.NewStore(1), 2, 2000)
+				require.NoError(t, database.Flush()) // Pebble starts a new manifest with its first record
+				description, err := pebble.Peek("database", memory)
+				require.NoError(t, err)
+				manifestPath = description.ManifestFilename
+				earlierManifest = readFile(t, memory, manifestPath)
+				appendValues(t, database.NewStore(1), 1, 2000)
+			})
 		}
 		expectedIndex, expectedDirectoryCount := uint64(6), 0
 		writeFile(t, memory, "database/000099.sst", []byte("the output of a compaction that a kill has interrupted"))
 		if isDamaged {
+			expectedIndex, expectedDirectoryCount = 5, 1
+		}
+		switch damage {
+		case "inverted":
 			invertLastManifestRecord(t, memory)
-			expectedIndex, expectedDirectoryCount = 3, 1
+		case "lost":
+			writeFile(t, memory, manifestPath, earlierManifest)
 		}
 		expectStoredIndex(t, memory, expectedIndex)
 		expectStoredIndex(t, memory, expectedIndex)

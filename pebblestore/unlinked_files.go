@@ -18,7 +18,7 @@ type appendedFiles struct{ paths sync.Map }
 func isLogFile(path string) bool { return strings.HasSuffix(path, ".log") }
 
 func (a *appendedFiles) addPath(path string) {
-	if isLogFile(path) || strings.HasPrefix(filepath.Base(path), "MANIFEST-") {
+	if isLogFile(path) || strings.HasPrefix(filepath.Base(path), manifestPrefix) {
 		a.paths.Store(path, nil)
 	}
 }

@@ -26,8 +26,8 @@ func findUnlistedTables(source *pebble.DB, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isTableFile(name) || isListed[name] })
 }
 
-// keepUnlistedTables quarantines names, which a writable open would delete, if the manifest ends with a damaged record.
-// Pebble takes that for a torn write, but it may have been synced, and the host's log compacted behind its tables.
+// keepUnlistedTables quarantines names, which a writable open would delete, if the manifest's last record is damaged
+// or lost. Pebble takes that for an unfinished write, but it may have been synced, and the host's log compacted behind its tables.
 func (d directory) keepUnlistedTables(names []string) error {
 	if len(names) == 0 {
 		return nil
@@ -37,11 +37,12 @@ func (d directory) keepUnlistedTables(names []string) error {
 		return err
 	}
 	manifestPath := description.ManifestFilename
-	if isDamaged, err := hasDamagedRecord(d.fs, manifestPath); !isDamaged {
-		return err
+	isDamaged, err := hasDamagedRecord(d.fs, manifestPath)
+	if isShortened, sizeErr := d.hasLostRecords(manifestPath); !isDamaged && !isShortened {
+		return errors.Join(err, sizeErr)
 	}
 	target := d.getChild(makeQuarantinedName())
-	guard.GetDefaultLogger().Warn("the last record of the manifest is incomplete or damaged, so the tables that the others do not list are "+
+	guard.GetDefaultLogger().Warn("the last record of the manifest is incomplete, damaged or lost, so the tables that the others do not list are "+
 		"being quarantined; delete them once all groups serve", "directory", target.path)
 	if err := target.ensureExists(); err != nil {
 		return err
