@@ -1,7 +1,5 @@
 package vfs
 
-import "runtime"
-
 // ConcurrentSyncer is an optional interface of an FS. Without it, a host has one write of its log in flight. An FS that
 // wraps another implements it by calling [SupportsConcurrentSyncs].
 type ConcurrentSyncer interface {
@@ -16,8 +14,8 @@ func SupportsConcurrentSyncs(filesystem FS) bool {
 	return isSyncer && syncer.SupportsConcurrentSyncs()
 }
 
-// SupportsConcurrentSyncs holds on Linux, which reports a failed writeback to every open descriptor.
-func (osFS) SupportsConcurrentSyncs() bool { return runtime.GOOS == "linux" }
+// SupportsConcurrentSyncs holds from Linux 4.13, which reports a failed writeback to every open descriptor.
+func (osFS) SupportsConcurrentSyncs() bool { return kernelSupportsConcurrentSyncs() }
 
 func (f *faultFS) SupportsConcurrentSyncs() bool { return SupportsConcurrentSyncs(f.inner) }
 

@@ -26,11 +26,14 @@ func (l *Loop) isSealRequired() bool {
 // selectSeal decides whether the batch that has just been encoded is sealed. isRequired is the earlier isSealRequired.
 func (l *Loop) selectSeal(batch *wal.Batch, isRequired bool) (isUnsealed bool) {
 	d, e := &l.disk, &l.environment
+	if l.config.SealsEveryWrite {
+		batch.RequireCopy()
+	}
 	isUnsealed = !isRequired && batch.OmitSeal()
 	if d.largeSealCount++; isUnsealed || batch.Len() <= maxCopiedBatchBytes {
 		d.largeSealCount = 0
 	}
-	if d.largeSealCount > maxLargeCopyCount && !l.config.SealsEveryWrite && !e.NeedsCopies() {
+	if d.largeSealCount > maxLargeCopyCount && !e.NeedsCopies() {
 		batch.OmitCopy()
 	}
 	if isUnsealed && d.isSealDue {

@@ -33,7 +33,7 @@ func (l *Loop) stageEntry(r *replica, pieceBytes int) (scope writeScope, isHeld 
 	if s.replica == nil {
 		// The last piece goes with the entry's own batch, which takes two syncs.
 		entry := r.raft.FindUnwrittenEntry(2 * pieceBytes)
-		if entry == nil || batch.HasStagedData() {
+		if entry == nil || batch.HasStagedData() || l.config.SealsEveryWrite { // a staged frame has no copy
 			return scope, false
 		}
 		*s = staging{replica: r, data: entry.Data}

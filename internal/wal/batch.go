@@ -20,7 +20,7 @@ type Batch struct {
 	needsSeal, isUnsealed bool
 	// isSealOnly is set by SealEarlierBatches, and requestsMarker by RequestMarker.
 	isSealOnly, requestsMarker bool
-	omitsCopy                  bool // set by OmitCopy
+	omitsCopy, requiresCopy    bool // set by OmitCopy and RequireCopy
 	piece                      piece
 	attachment                 attachment
 }
@@ -48,6 +48,9 @@ func (b *Batch) OmitSeal() bool {
 // OmitCopy follows the last record. If OmitSeal could succeed, Write then seals the batch with a second, consecutive sync instead
 // of a copy. That halves the bytes, and damage to the batch is reported instead of repaired.
 func (b *Batch) OmitCopy() { b.omitsCopy = !b.needsSeal }
+
+// RequireCopy makes Write copy the batch whatever its size, unless the volume refuses that. The batch must not use staged data.
+func (b *Batch) RequireCopy() { b.needsSeal, b.requiresCopy = true, true }
 
 // SealEarlierBatches makes Write of an empty batch seal the last frame, instead of adding one.
 func (b *Batch) SealEarlierBatches() { b.isSealOnly = true }

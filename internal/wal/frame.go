@@ -108,7 +108,7 @@ func (s *frameScanner) peekBytes(minBytes int64) ([]byte, error) {
 	size := int(min(max(minBytes, s.readBytes), remainingBytes))
 	s.readBytes = min(s.readBytes*2, scanWindowBytes)
 	s.window, s.windowOffset = slices.Grow(s.window[:0], size)[:size], s.offset
-	if count, err := s.file.handle.ReadAt(s.window, s.offset); count < size {
+	if count, err := s.file.readAt(s.window, s.offset); count < size {
 		return nil, fmt.Errorf("read %s at offset %d: %w", formatSegmentName(s.file.number), s.offset, err)
 	}
 	return s.window, nil

@@ -21,7 +21,7 @@ import (
 // invalid last frames from their copies, which is correct for a torn frame too. See journal/bugs/damage-that-resembles-a-torn-tail.md.
 const (
 	copyFileName = "frame-copies"
-	// A frame above maxCopyBytes syncs its seal instead, so that large entries are written once.
+	// A frame above maxCopyBytes syncs its seal instead, so that large entries are written once. See also Batch.RequireCopy.
 	maxCopyBytes = 1 << 20
 )
 
@@ -39,6 +39,8 @@ type copyWriter struct {
 	fileBytes int64
 	lastCopy  byteRange // of the last sealed frame; empty if a durable seal or the progress marker covers that
 	buffer    []byte
+	// isRequired is Batch.requiresCopy of the batch that is being written.
+	isRequired bool
 	// predecessor, unless its number is zero, is an unsealed frame that starts buffer, and joins the next copy.
 	predecessor frameHeader
 	// CheckDirectory sets needsNewFile if the file is missing, or if hasCreationFailed.
@@ -147,7 +149,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 		l.replaceCopyFile()
 	}
 	limitBytes := min(maxCopyBytes, l.getMaxFileBytes()/4)
-	if c.handle == nil || c.needsNewFile.Load() || l.deferMetadata || frameBytes > limitBytes {
+	if c.handle == nil || c.needsNewFile.Load() || l.deferMetadata || frameBytes > limitBytes && !c.isRequired {
 		return copyResult{}
 	}
 	var precedingBytes int64
@@ -162,7 +164,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	isQuiet, isScarce := l.reclamation.isQuiet, l.reclamation.volume.IsScarce
 	l.mutex.Unlock()
 	keptBytes := min(minSegmentBytes, limitBytes)
-	if isScarce && target.end > keptBytes {
+	if isScarce && target.end > keptBytes && !c.isRequired {
 		return copyResult{}
 	}
 	var err error
@@ -245,14 +247,14 @@ func selectCopyChain(copies []frame, last frameHeader) (chain []frame) {
 	}
 }
 
-// addCopiedFrames ends r.segments with one for each copy of an invalid frame after last. It takes the copies only if they
-// reach the latest write that may have been acknowledged. Otherwise the damage is reported, like any other.
+// addCopiedFrames ends r.segments with one for each copy of an invalid frame after last. If they do not reach the latest write
+// that may have been acknowledged, the damage is still reported.
 func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) error {
 	if len(r.listing.markers) != 1 { // as in readSealedFrame
 		return nil
 	}
 	copies, maxFrameNumber, err := r.readCopies()
-	if maxFrameNumber > sealed.frameNumber+1 {
+	if r.copies = copies; maxFrameNumber > sealed.frameNumber+1 {
 		*sealed = progressMarker{frameNumber: maxFrameNumber - 1}
 	}
 	// The frames after a failed write may be valid, although its retry has superseded them.
@@ -262,12 +264,6 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 		}
 	}
 	chain := selectCopyChain(copies, last)
-	// The copies may also replace invalid frames, together with all valid ones that follow those.
-	if longer := selectCopyChain(copies, r.frameBeforeGap); r.frameBeforeGap.number > 0 && len(longer) > 0 {
-		if end := longer[len(longer)-1]; end.number >= last.number && end.segmentNumber >= last.segmentNumber {
-			chain = longer
-		}
-	}
 	if err != nil || len(chain) == 0 {
 		// A copy from a later segment that continues nothing follows a retry that was durable.
 		isRetry := func(c frame) bool { return c.segmentNumber > last.segmentNumber && c.number <= last.number+1 }
@@ -277,15 +273,22 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 		return err
 	}
 	end := chain[len(chain)-1].getMarker()
-	if end.frameNumber < maxFrameNumber { // the later copy proves this one durable
-		*sealed = selectLaterMarker(*sealed, end)
-	} else if !end.isBefore(selectLaterMarker(*sealed, r.listing.getOldestMarker())) {
+	if end.frameNumber < maxFrameNumber { // that frame may have been acknowledged too
+		r.reportLoss(wire.LossDamaged, "frame %d and its copy are invalid, and so is its predecessor", maxFrameNumber)
+	}
+	// Copies of a superseded write are no part of the log.
+	if durable := selectLaterMarker(*sealed, r.listing.getOldestMarker()); end.frameNumber < durable.frameNumber || !end.isBefore(durable) {
 		r.copiedFrames = chain
 		for _, copied := range chain {
 			r.addSegment(&segment{file: r.copyFile, number: copied.segmentNumber, firstFrame: copied.number})
 		}
 	}
 	return nil
+}
+
+// hasCopyOfLastFrame reports whether the next recovery could restore r.lastFrame. A detected loss invalidates the copies.
+func (r *recovery) hasCopyOfLastFrame() bool {
+	return r.detectedLoss == wire.LossNone && slices.ContainsFunc(r.copies, func(c frame) bool { return c.frameHeader == r.lastFrame.frameHeader })
 }
 
 // adoptCopyFile makes the copies durable and preserves their seed, or removes them if recovery ignores them.

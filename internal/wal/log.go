@@ -58,6 +58,8 @@ type segmentFile struct {
 	busy        bool  // a spare on which Maintain is doing I/O
 	failed      bool  // a write, a sync or a checksum failed, so the file is never reused
 	discarded   bool  // the next metadata update omits and then deletes the file
+	// patches replace damaged frames until Open has written them.
+	patches []patch
 }
 
 // segment is a run of consecutive frames that starts at offset 0 of its file.

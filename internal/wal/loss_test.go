@@ -161,9 +161,7 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 			for name, offset := range map[string]int64{"header": 25, "body": frameHeaderBytes + 1} {
 				damages[name] = func(m *vfs.Memory) {
 					require.NoError(t, m.FlipBit(position.path, (position.offset+offset)*8))
-					if i == len(frames)-2 {
-						destroyCopies(t, m)
-					}
+					destroyCopies(t, m)
 				}
 			}
 		}

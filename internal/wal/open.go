@@ -178,6 +178,9 @@ func (l *Log) commitRecovery(listing *directoryListing) error {
 // page cache alone, so resumeLog writes each again, as the first frame of a new segment.
 func (l *Log) resumeLog(r *recovery) (err error) {
 	l.files, r.files = r.files, nil
+	if err := l.writePatches(l.files); err != nil {
+		return err
+	}
 	for i, file := range l.files {
 		file.size = r.metadata.files[i].size // a larger size may not be durable
 		file.filledBytes = min(file.filledBytes, file.size)
@@ -212,13 +215,13 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if len(r.copiedFrames) == 0 && l.lacksSpaceToCopy(lastFrames) {
+	if len(r.copiedFrames) == 0 && (r.isLastFrameDurable || r.hasCopyOfLastFrame()) && l.lacksSpaceToCopy(lastFrames) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
-		for i := 0; i < len(lastFrames) && err == nil; i++ {
-			err = l.rewriteInPlace(&lastFrames[i])
+		if l.lastFrame = r.lastFrame.frameHeader; r.isLastFrameDurable {
+			return nil
 		}
-		return err
+		return l.rewriteInPlace(&lastFrames[len(lastFrames)-1])
 	}
 
 	if len(lastFrames) == 1 {
@@ -281,7 +284,8 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 	return neededBytes > minSegmentBytes || err == nil && space.FreeBytes+reserveBytes < 2*(neededBytes+l.blockBytes)
 }
 
-// rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.
+// rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment. A power loss may
+// garble last, so it must have a copy.
 func (l *Log) rewriteInPlace(last *frame) error {
 	handle := l.index.segments[len(l.index.segments)-1].file.handle
 	data := make([]byte, last.countFrameBytes())
@@ -295,7 +299,6 @@ func (l *Log) rewriteInPlace(last *frame) error {
 	if !bytes.HasPrefix(data[frameHeaderBytes:], last.body) { // the page cache has dropped a write that had failed
 		return fmt.Errorf("frame %d has changed during recovery", last.number)
 	}
-	l.lastFrame = last.frameHeader
 	return handle.writeAndSync(data, last.offset)
 }
 

@@ -79,7 +79,7 @@ func (r *recordReader) fillWindow(position int) error {
 		end = max(end, nextEnd)
 	}
 	r.window = slices.Grow(r.window[:0], int(end-start))[:end-start]
-	count, err := first.segment.file.handle.ReadAt(r.window, start)
+	count, err := first.segment.file.readAt(r.window, start)
 	r.window, r.windowSegment, r.windowOffset = r.window[:count], first.segment, start
 	if errors.Is(err, io.EOF) { // the size in a location is rounded up
 		return nil

@@ -20,15 +20,18 @@ type recovery struct {
 	hasMetadata  bool // the metadata file is valid
 	files        []*segmentFile
 	scanner      frameScanner
-	copyFile     *segmentFile // set by findCopy
+	copyFile     *segmentFile // set by readCopies
+	copies       []frame      // the valid ones in copyFile
 	copiedFrames []frame      // consecutive; each is the only frame of one of the last segments, whose file is copyFile
 
 	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame
 	// endFrame, unless it is zero, is the last frame of the newest segment before a torn one.
 	endFrame uint64
-	// frameBeforeGap, unless its number is zero, precedes the newest segment's last invalid frames that were durable.
-	frameBeforeGap frameHeader
+	// gaps lists the missing or invalid frames that a valid one follows.
+	gaps []frameGap
+	// isLastFrameDurable says that the seal or the progress marker names the write that lastFrame was read from.
+	isLastFrameDurable bool
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
@@ -85,22 +88,21 @@ func (r *recovery) closeFiles() error {
 
 // recoverLog follows loadMetadata. The caller calls closeFiles, also after an error.
 func (r *recovery) recoverLog(handles *handleCache) error {
-	r.index = index{groups: map[wire.GroupID]*groupIndex{}, recovering: true}
-	r.groups = map[wire.GroupID]recoveredGroup{}
 	if err := r.openFiles(handles); err != nil {
 		return err
 	}
 	if err := r.checkMetadataAndMarker(); err != nil {
 		return err
 	}
-	if err := r.findSegments(); err != nil {
-		return err
+	initial := *r
+	sealed, err := r.replayLog()
+	if err == nil && r.patchGaps() {
+		err = r.copyFile.handle.Close()
+		if *r = initial; err == nil {
+			sealed, err = r.replayLog()
+		}
 	}
-	sealed, err := r.readSealedFrame()
 	if err != nil {
-		return err
-	}
-	if err := r.replaySegments(&sealed); err != nil {
 		return err
 	}
 	if r.detectedLoss == wire.LossCopied && sealed.frameNumber > r.scanner.maxFrameNumber {
@@ -126,6 +128,22 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 		}
 	}
 	return r.loadQuarantine()
+}
+
+// replayLog fills the index, and returns the latest frame that a seal or a copy proves durable.
+func (r *recovery) replayLog() (sealed progressMarker, err error) {
+	r.index = index{groups: map[wire.GroupID]*groupIndex{}, recovering: true}
+	r.groups = map[wire.GroupID]recoveredGroup{}
+	if err = r.findSegments(); err != nil {
+		return sealed, err
+	}
+	stored, err := r.readSealedFrame()
+	if sealed = stored; err == nil {
+		err = r.replaySegments(&sealed)
+	}
+	last := r.lastFrame.getMarker()
+	r.isLastFrameDurable = last == stored || last == r.listing.getOldestMarker()
+	return sealed, err
 }
 
 func (r *recovery) openFiles(handles *handleCache) error {
@@ -294,16 +312,13 @@ func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
 	return position
 }
 
-// findTail sets tailFrames, endFrame and frameBeforeGap, and returns the last frame. A frame after an invalid one that it has overlapped
+// findTail sets tailFrames and endFrame, and returns the last frame. A frame after an invalid one that it has overlapped
 // was never acknowledged, unless something proves that one durable, which is then reported as damage.
 func (r *recovery) findTail() (last frame, err error) {
 	err = r.visitFrames(len(r.segments)-1, func(next frame) error {
-		if last.number > 0 && next.number > last.number+1 {
-			if next.getDurableFrame() <= last.number {
-				r.endFrame = last.number
-				return nil
-			}
-			r.frameBeforeGap = last.frameHeader
+		if last.number > 0 && next.number > last.number+1 && next.getDurableFrame() <= last.number {
+			r.endFrame = last.number
+			return nil
 		}
 		var buffer []byte
 		r.tailFrames = slices.DeleteFunc(r.tailFrames, func(earlier frame) bool {
@@ -353,6 +368,9 @@ func (r *recovery) replayFrame(next frame, oldestFrame uint64) error {
 		r.reportLoss(wire.LossDamaged, "frames are missing or invalid between frames %d and %d, at offset %d of %s",
 			expectedNumber-1, next.number, next.offset,
 			formatSegmentName(r.index.getSegment(r.index.getNewestOrdinal()).file.number))
+		r.gaps = append(r.gaps, frameGap{
+			previous: frame{frameHeader: previous.frameHeader, offset: previous.offset}, next: next.frameHeader, oldestFrame: oldestFrame,
+		})
 		r.resolveGroups()
 	}
 	r.durableOldestFrame, r.lastFrame = min(previous.oldestFrame, oldestFrame), next

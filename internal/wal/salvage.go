@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -25,8 +26,8 @@ type salvage struct {
 	indexAtMultiRecordGap map[wire.GroupID]uint64
 }
 
-// errWideGap ends the second replay: within several frames, a group may have been deleted, created again and appended to.
-var errWideGap = errors.New("more than one consecutive frame is invalid")
+// errWideGap ends the second replay: within several unreadable frames, a group may have been deleted, created again and appended to.
+var errWideGap = errors.New("more than one consecutive frame is unreadable")
 
 // salvageSoleVoters follows the last call of resolveGroups for a damaged log.
 func (r *recovery) salvageSoleVoters() error {
@@ -40,10 +41,10 @@ func (r *recovery) salvageSoleVoters() error {
 	} else if err != nil {
 		return err
 	}
-	r.index.segments = s.index.segments // applyDamagedLastFrame may have added one
+	r.index.segments = s.index.segments // applyDamagedFrame may have added some
 	for _, group := range s.index.groupList {
 		joined, current := group.resolveHistory(), r.groups[group.id].stored
-		isValid := joined.intact && !s.isRewritten[group.id] && isSoleVoterAt(&joined.stored, s.endsAtGaps[group.id])
+		isValid := joined.intact && !s.isRewritten[group.id] && isUntruncatedAt(&joined.stored, s.endsAtGaps[group.id])
 		if isValid && joined.stored.LastIndex > current.LastIndex {
 			joined.stored.HardState = cmp.Or(joined.stored.HardState, current.HardState)
 			r.groups[group.id] = joined
@@ -55,27 +56,29 @@ func (r *recovery) salvageSoleVoters() error {
 func (r *recovery) replayAcrossGaps(s *salvage) (err error) {
 	start := len(r.segments) - len(r.index.segments)
 	previous, isFirst := frame{frameHeader: frameHeader{number: r.lastFrame.oldestFrame - 1}}, true
+	s.index.segments = slices.Clone(r.index.segments)
+	invalidFiles := slices.DeleteFunc(slices.Clone(r.files), func(file *segmentFile) bool { return file.filledBytes > 0 })
 	for position := start; position < len(r.segments) && err == nil; position++ {
-		s.index.segments = append(s.index.segments, r.segments[position])
 		err = r.visitFrames(position, func(next frame) error {
 			switch {
 			case next.number <= previous.number:
 				return nil
-			case next.number == previous.number+2:
-				if err := s.applyDamagedFrame(&next.frameHeader); err != nil {
+			case next.number > previous.number+1:
+				files := slices.Concat([]*segmentFile{r.segments[position].file, r.segments[max(position-1, 0)].file}, invalidFiles)
+				if err := s.applyDamagedFrames(files, &previous, next.frameHeader, isFirst); err != nil {
 					return err
 				}
-			case next.number != previous.number+1 || !isFirst && !previous.matchesPredecessorOf(&next.frameHeader):
+			case !isFirst && !previous.matchesPredecessorOf(&next.frameHeader):
 				return errWideGap
 			}
 			previous.frameHeader, previous.body, isFirst = next.frameHeader, append(previous.body[:0], next.body...), false
-			return s.applyValidRecords(s.index.getNewestOrdinal(), next.body, next.offset)
+			return s.applyValidRecords(uint16(position-start), next.body, next.offset)
 		})
 	}
 	if err != nil || isFirst {
 		return err
 	}
-	return r.applyDamagedLastFrame(s, &previous)
+	return r.applyDamagedLastFrames(s, &previous)
 }
 
 // matchesPredecessorOf reports whether next follows f, or a write of the same records to a later segment, as every start
@@ -89,62 +92,94 @@ func (f *frame) matchesPredecessorOf(next *frameHeader) bool {
 	return checksum == next.precedingChecksum
 }
 
-// applyDamagedFrame applies what is readable of the predecessor of next, which is in one of the two newest segments.
-func (s *salvage) applyDamagedFrame(next *frameHeader) error {
-	for position := max(len(s.index.segments)-2, 0); position < len(s.index.segments); position++ {
-		source := s.index.segments[position]
-		damaged, found := findDamagedFrame(source.file, next.logID, func(header frameHeader) bool {
-			return header.number == next.number-1 && header.segmentNumber == source.number && header.bodyChecksum == next.precedingChecksum
+// applyDamagedFrames applies what is readable of the frames between previous and next. Each header identifies its predecessor,
+// so only the first of them may lack a valid one.
+func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next frameHeader, isFirst bool) error {
+	var chain []damagedFrame
+	for next.number > previous.number+1 {
+		damaged := findDamagedFrame(files, next.logID, func(header frameHeader) bool {
+			return header.number == next.number-1 && header.segmentNumber <= next.segmentNumber && header.bodyChecksum == next.precedingChecksum
 		})
-		if found {
-			return s.applyValidRecords(uint16(position), damaged.body, damaged.offset)
+		if damaged.file == nil {
+			break
+		}
+		chain, next = append(chain, damaged), damaged.frameHeader
+	}
+	switch hiddenCount := next.number - previous.number - 1; {
+	case hiddenCount == 1:
+		s.recordGap(true)
+	case hiddenCount > 1 || !isFirst && !previous.matchesPredecessorOf(&next):
+		return errWideGap
+	}
+	for _, damaged := range slices.Backward(chain) {
+		if err := s.applyDamagedFrame(&damaged); err != nil {
+			return err
 		}
 	}
-	s.recordGap(true)
 	return nil
 }
 
-// applyDamagedLastFrame applies what is readable of the successor of lastValid, if the seal or the progress marker names
-// that write. Any other may be torn or superseded.
-func (r *recovery) applyDamagedLastFrame(s *salvage, lastValid *frame) error {
+// applyDamagedFrame adds the segment of damaged to the index, if that has no valid frame.
+func (s *salvage) applyDamagedFrame(damaged *damagedFrame) error {
+	position := slices.IndexFunc(s.index.segments, func(source *segment) bool {
+		return source.file == damaged.file && source.number == damaged.segmentNumber
+	})
+	if position < 0 {
+		if position = len(s.index.segments); position >= maxSegmentCount {
+			return errWideGap
+		}
+		s.index.segments = append(s.index.segments, &segment{file: damaged.file, number: damaged.segmentNumber, firstFrame: damaged.number})
+	}
+	return s.applyValidRecords(uint16(position), damaged.body, damaged.offset)
+}
+
+// applyDamagedLastFrames applies what is readable of the frames after lastValid, up to the write that the seal or the progress
+// marker names. Any other may be torn or superseded.
+func (r *recovery) applyDamagedLastFrames(s *salvage, lastValid *frame) error {
 	durable, err := r.readSealedFrame()
 	if marker := r.listing.getOldestMarker(); marker.frameNumber >= durable.frameNumber {
 		durable = marker
 	}
-	if err != nil || durable.frameNumber != lastValid.number+1 {
+	if err != nil || durable.frameNumber <= lastValid.number {
 		return err
 	}
-	for _, file := range r.files {
-		damaged, found := findDamagedFrame(file, lastValid.logID, func(header frameHeader) bool {
-			return header.number == durable.frameNumber && header.segmentNumber == durable.segmentNumber
-		})
-		if found && lastValid.matchesPredecessorOf(&damaged.frameHeader) && len(s.index.segments) < maxSegmentCount {
-			if s.index.getSegment(s.index.getNewestOrdinal()).file != file {
-				s.index.segments = append(s.index.segments, &segment{file: file, number: damaged.segmentNumber, firstFrame: damaged.number})
-			}
-			return s.applyValidRecords(s.index.getNewestOrdinal(), damaged.body, damaged.offset)
-		}
+	last := findDamagedFrame(r.files, lastValid.logID, func(header frameHeader) bool { return header.getMarker() == durable })
+	if last.file == nil {
+		return nil
 	}
-	return nil
+	if err = s.applyDamagedFrames(r.files, lastValid, last.frameHeader, false); errors.Is(err, errWideGap) {
+		return nil // the entries up to lastValid stand
+	} else if err != nil {
+		return err
+	}
+	return s.applyDamagedFrame(&last)
 }
 
-// findDamagedFrame returns the first frame in file whose header is valid and satisfies isMatch. It does not verify the body.
-func findDamagedFrame(file *segmentFile, logID uint64, isMatch func(frameHeader) bool) (damaged frame, found bool) {
+// damagedFrame has a valid header, and a body that is not verified.
+type damagedFrame struct {
+	frame
+	file *segmentFile
+}
+
+// findDamagedFrame returns the first frame in files whose header is valid and satisfies isMatch, or the zero value.
+func findDamagedFrame(files []*segmentFile, logID uint64, isMatch func(frameHeader) bool) damagedFrame {
 	scanner := frameScanner{logID: logID}
-	for scanner.selectFile(file); ; scanner.offset += frameHeaderBytes {
-		header, err := scanner.findHeader()
-		if err != nil { // the file ends, or its remainder is unreadable
-			return frame{}, false
-		}
-		if isMatch(header) {
-			end := frameHeaderBytes + int(header.bodyBytes)
-			data, err := scanner.peekBytes(int64(end))
-			if err != nil || len(data) < end {
-				return frame{}, false
+	for _, file := range files {
+		for scanner.selectFile(file); ; scanner.offset += frameHeaderBytes {
+			header, err := scanner.findHeader()
+			if err != nil { // the file ends, or its remainder is unreadable
+				break
 			}
-			return frame{frameHeader: header, offset: scanner.offset, body: data[frameHeaderBytes:end]}, true
+			if !isMatch(header) {
+				continue
+			}
+			end := frameHeaderBytes + int(header.bodyBytes)
+			if data, err := scanner.peekBytes(int64(end)); err == nil && len(data) >= end {
+				return damagedFrame{frame{frameHeader: header, offset: scanner.offset, body: slices.Clone(data[frameHeaderBytes:end])}, file}
+			}
 		}
 	}
+	return damagedFrame{}
 }
 
 func (s *salvage) applyValidRecords(ordinal uint16, body []byte, frameOffset int64) error {
@@ -199,20 +234,39 @@ func (s *salvage) detectRewrite(record []byte) {
 	}
 }
 
-// isSoleVoterAt reports whether a committed membership made this replica the only voter of group at each of ends. Entry 1
-// counts as committed, because every replica of a group begins with the same one.
-func isSoleVoterAt(group *wire.StoredGroup, ends []logEnd) bool {
+// isUntruncatedAt reports whether the replica cannot have replaced entries of group at any of ends. That holds while a committed
+// membership makes it the only voter. If it has become that later, it holds for a committed end, and for one that the next entry
+// continues in the same term. Entry 1 counts as committed, because every replica of a group begins with the same one.
+func isUntruncatedAt(group *wire.StoredGroup, ends []logEnd) bool {
+	isSelf := func(voter wire.Member) bool { return voter.Replica == group.HardState.Replica }
+	isSoleVoter := func(m *wire.Membership) bool {
+		return len(m.Outgoing) == 0 && len(m.Voters) == 1 && isSelf(m.Voters[0])
+	}
 	for _, end := range ends {
-		membership := group.Snapshot.Membership
-		for _, next := range group.Memberships {
-			if next.Position.Index <= end.lastIndex {
-				membership = next
-			}
+		membership, commitIndex := findMembershipAt(group, end.lastIndex), max(end.commitIndex, 1)
+		// A deletion or a recovery changes the replica id.
+		if membership == nil || membership.Position.Index > commitIndex || !slices.ContainsFunc(membership.Voters, isSelf) {
+			return false
 		}
-		if membership == nil || membership.Position.Index > max(end.commitIndex, 1) || len(membership.Outgoing) > 0 ||
-			len(membership.Voters) != 1 || membership.Voters[0].Replica != group.HardState.Replica {
+		if isSoleVoter(membership) {
+			continue
+		}
+		startsTerm := func(start wire.Position) bool { return start.Index == end.lastIndex+1 }
+		isContinued := group.Base.Index < end.lastIndex && end.lastIndex < group.LastIndex && !slices.ContainsFunc(group.TermStarts, startsTerm)
+		if !isSoleVoter(findMembershipAt(group, group.LastIndex)) || end.lastIndex > commitIndex && !isContinued {
 			return false
 		}
 	}
 	return true
+}
+
+// findMembershipAt returns the last membership of group up to index, or that of its snapshot, which may be nil.
+func findMembershipAt(group *wire.StoredGroup, index uint64) *wire.Membership {
+	membership := group.Snapshot.Membership
+	for _, next := range group.Memberships {
+		if next.Position.Index <= index {
+			membership = next
+		}
+	}
+	return membership
 }

@@ -169,6 +169,49 @@ func TestEntriesAreNotJoinedAfterAnUncommittedChangeToOneVoter(t *testing.T) {
 	}
 }
 
+func TestSoleVoterKeepsItsEntriesAfterDamageBeforeAChangeOfVoters(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership(wire.Member{Host: 2, Replica: 2})
+	f.writeCommandAfterDamage()
+	f.writeMembership()
+	f.writeCommand()
+	f.requireCommandsFrom(4)
+}
+
+// The damaged record may have replaced the uncommitted entry 2, but only if entry 3 has another term.
+func TestEntriesOfSeveralVotersAreJoinedOnlyWithinATerm(t *testing.T) {
+	for nextTerm, expectedIndex := range map[uint64]uint64{1: 4, 2: 2} {
+		f := newSalvageFixture(t)
+		f.writeMembership(wire.Member{Host: 2, Replica: 2})
+		f.writeCommand()
+		f.batch.AppendEntries(1, []wire.Entry{{Index: 2, Term: nextTerm, Data: make([]byte, 100)}}, 1)
+		f.writeBatch()
+		flipBitOfLastRecord(t, f.memory, f.log, 1)
+		sole := wire.Membership{Voters: []wire.Member{{Host: 1, Replica: f.replica}}}
+		f.batch.AppendEntries(1, []wire.Entry{
+			{Index: 3, Term: nextTerm}, {Index: 4, Term: nextTerm, Kind: wire.EntryMembership, Data: sole.AppendTo(nil)},
+		}, 1)
+		f.writeBatch()
+		if group := f.restartLog().Groups[0]; group.LastIndex != expectedIndex {
+			t.Fatalf("with entry 3 in term %d, LastIndex is %d, expected %d", nextTerm, group.LastIndex, expectedIndex)
+		}
+	}
+}
+
+func TestSoleVoterKeepsItsEntriesAfterManyDamagedFrames(t *testing.T) {
+	for damagedCount := range 30 { // the longest runs include whole segments
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		for range damagedCount + 1 {
+			f.writeCommandAfterDamage()
+		}
+		if damagedCount%2 == 0 {
+			f.writeCommand()
+		}
+		f.requireCommandsFrom(2)
+	}
+}
+
 // Replay meets the relocated commands, then the damage, and only then the memberships and the group's state record.
 func TestSoleVoterKeepsItsEntriesAfterDamageAmongRelocatedRecords(t *testing.T) {
 	for name, hadSecondVoter := range map[string]bool{"initial sole voter": false, "later sole voter": true} {

@@ -89,6 +89,37 @@ func TestCrashDuringARepairIsNoLoss(t *testing.T) {
 	})
 }
 
+func TestSoleVoterKeepsItsEntriesAfterTwoDamagedFramesOfAnotherGroup(t *testing.T) {
+	memory := newTestMemory()
+	options := newTestOptions(memory, newRandom(1))
+	log, _ := openTestLog(t, options)
+	var batch Batch
+	addInitialSnapshot(&batch, 1, 1)
+	require.NoError(t, log.Write(&batch))
+	for index := range uint64(2) {
+		writeEntryOfGroups(t, log, index+1, 2)
+		flipBitOfLastRecord(t, memory, log, 2)
+	}
+	writeEntryOfGroups(t, log, 2, 1)
+	memory.Crash(nil)
+	log, _ = openTestLog(t, options)
+	require.NoError(t, checkEntry(log, 1, 2))
+}
+
+func TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "LastIndex is 2, expected LossDamaged and 3", func(t *testing.T) {
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		f.writeCommand()
+		for index := range uint64(2) {
+			writeEntryOfGroups(t, f.log, index+1, 2)
+			f.damageLastHeader()
+		}
+		f.writeCommand()
+		f.requireCommandsFrom(2)
+	})
+}
+
 func TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem(t *testing.T) {
 	for name, v := range map[string]struct {
 		voterCount wire.HostID

@@ -48,7 +48,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if !batch.isUnsealed && !batch.omitsCopy {
 		l.retainPredecessor()
 	}
-	l.seals.isLastFrameBuffered = false
+	l.seals.isLastFrameBuffered, l.copies.isRequired = false, batch.requiresCopy
 	piece := batch.piece // notify lets the caller reuse the batch
 	var gapBytes int64
 	l.mutex.Lock()

@@ -14,8 +14,7 @@
   joined the two groups. A unit test showed it. Two gaps of several records at one index now end the join, also if they are harmless.
 - **Cost.** A relocated record grows by the varint of the commit index. Earlier releases read that field.
 - **Tests.** `internal/wal/salvage_history_test.go`. The earlier tests began with a snapshot and a current commit index, unlike a host.
-- **Open.** See the table in [the disk format](../../docs/internals/disk-format.md#sole-voters). Expected to fail:
-  `TestSoleVoterKeepsItsEntriesAfterDamageBeforeAChangeOfVoters`, `TestSoleVoterKeepsItsEntriesAfterTwoDamagedFramesOfAnotherGroup`.
+- **Left open,** and [partly fixed later](sole-voter-loses-entries-after-two-damaged-frames.md): see [the disk format](../../docs/internals/disk-format.md#sole-voters).
   Entries that an earlier release has relocated carry no commit index, which matters if the membership is not entry 1.
 - **Rejected on paper.** Accepting any uncommitted membership: a leader of the joint configuration can still replace it. Using the replica
   id at the gap: `recover` rewrites a sole voter's entries with a new lineage, and only the new id reveals that if their record is damaged.

@@ -7,8 +7,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
@@ -67,6 +69,41 @@ func TestOneOfThreeVotersRestoresItsDamagedLastFrameAfterAPowerLoss(t *testing.T
 		c.StartHost(3)
 		c.expectRecovery(2)
 		expectEqual(t, "entry count", c.GetStateMachine(2, 1).getState().EntryCount, expected+1)
+	})
+}
+
+// With two voters, each has the entry once it has committed.
+func TestSealEveryWriteRestoresTheLastFrameOfEveryVoter(t *testing.T) {
+	o := options{hostCount: 2, voterCount: 2, configure: func(config *termraft.Config) { config.SealEveryWrite = true }}
+	runCases(t, o, map[string]int{"small entry": 100, "large entry": 3 << 20}, func(t *testing.T, c *fixture, payloadBytes int) {
+		c.setLeader(1)
+		for range 20 {
+			c.Propose(1, newPayload(0))
+		}
+		for _, id := range c.GetHostIDs() { // so that the power fails before a later write has ended
+			c.SetDiskHook(id, func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
+					time.Sleep(time.Millisecond)
+				}
+				return nil
+			})
+		}
+		payload := newPayload(payloadBytes)
+		_, err := c.getReplica(1).Propose(t.Context(), payload)
+		requireNoError(t, err)
+		synctest.Wait()
+		expected := c.GetStateMachine(1, 1).getState().EntryCount
+		expectEqual(t, "unsealed syncs", c.sumStats(func(s termraft.Stats) uint64 { return s.UnsealedSyncs }), 0)
+		for _, id := range c.GetHostIDs() {
+			c.cutPower(id)
+		}
+		for _, id := range c.GetHostIDs() {
+			c.flipBit(id, payload)
+			c.StartHost(id)
+		}
+		c.expectRecovery(1)
+		expectEqual(t, "entry count", c.GetStateMachine(1, 1).getState().EntryCount, expected+1)
+		expectEqual(t, "identity resets", c.sumStats(func(s termraft.Stats) uint64 { return s.IdentityResets }), 0)
 	})
 }
 
