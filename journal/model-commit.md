@@ -1,5 +1,7 @@
 # Model: commit after one synced write
 
+The fast quorum below has since become [all voters](fast-quorum-of-all-voters.md).
+
 ## Problem
 
 Each batch is written twice, so that [damage to the last frame](bugs/damage-that-resembles-a-torn-tail.md) loses nothing. The

@@ -1,5 +1,7 @@
 # One synced write for each batch
 
+The fast quorum below has since become [all voters](fast-quorum-of-all-voters.md).
+
 ## Problem
 
 Every frame was written twice, so that [damage to the last one](bugs/damage-that-resembles-a-torn-tail.md) loses nothing. That cost 2.5 device

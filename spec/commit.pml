@@ -1,5 +1,5 @@
 /*
- * Commit after one synced write. This design is not built yet. An entry commits once a fast quorum has stored it or a
+ * Commit after one synced write. An entry commits once a fast quorum, which is all voters, has stored it or a
  * majority has sealed it, and the hosts in FAULTY_HOSTS lose their unsealed writes any number of times. Properties:
  *   complete_leader  the leader of each later term has every committed entry;
  *   one_leader       no term has two leaders.
@@ -245,9 +245,11 @@ inline commit_entry(entry) {
 		majority = COUNT_BITS(voters) / 2 + 1;
 		stored_count = COUNT_BITS(entries[entry].stored_by & voters);
 		sealed_count = COUNT_BITS(entries[entry].sealed_by & voters);
-		has_quorum = has_quorum && (stored_count >= COUNT_BITS(voters) - majority + 2 || sealed_count >= majority ||
+		has_quorum = has_quorum && (stored_count == COUNT_BITS(voters) && stored_count > 1 || sealed_count >= majority ||
 #if defined(NO_SEPARATE_COUNTS)
 			stored_count >= majority && sealed_count >= majority - 1 ||
+#elif defined(NO_FAST_QUORUM_OF_ALL)
+			stored_count >= COUNT_BITS(voters) - majority + 2 ||
 #elif defined(NO_FAST_QUORUM_IN_HALF)
 			stored_count >= majority && entries[entry].membership == JOINT && half == NO_FAST_QUORUM_IN_HALF ||
 #elif defined(NO_SEAL_BY_SOLE_VOTER)

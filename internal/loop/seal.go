@@ -6,8 +6,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
-// minFastQuorumTimeout exceeds the usual delay of a thread's wake-up.
-const minFastQuorumTimeout = time.Millisecond
+// minFastQuorumTimeout exceeds the usual delay of a thread's wake-up, for each of the two voters of five that follow the majority.
+const minFastQuorumTimeout = 2 * time.Millisecond
 
 // maxCopiedBatchBytes keeps copies from saturating a cloud volume while a zone is down: as they do, batches grow beyond it.
 // A burst of up to maxLargeCopyCount such batches is still copied, since a second sync would only delay it.

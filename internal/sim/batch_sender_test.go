@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -183,13 +184,22 @@ func TestReportsIgnoreRecordOfEndedLeadership(t *testing.T) {
 }
 
 func TestBatchesExpireWithoutTheirReports(t *testing.T) {
+	for _, sealsEveryWrite := range []bool{false, true} {
+		t.Run(fmt.Sprintf("sealsEveryWrite=%t", sealsEveryWrite), func(t *testing.T) { checkBatchExpiry(t, sealsEveryWrite) })
+	}
+}
+
+func checkBatchExpiry(t *testing.T, sealsEveryWrite bool) {
 	settings := getBatchSettings(3)
-	settings.sealsEveryWrite = true // a request for a seal would expand the deferred record
+	settings.sealsEveryWrite = sealsEveryWrite
 	runBatchScript(t, settings, func(s *script) {
 		s.getHost(3).disk.stalledUntil = s.now + 3*electionTimeout
 		s.commitBatches(1)
 		s.runFor(2 * s.settings.networkDelay) // so that the write of host 3 holds only that batch
 		s.commitBatches(3)
+		sendMessage(s, 1, 2, wire.SealRequest{Duration: electionTimeout})
+		s.runFor(commitDelay)
+		defer s.holdMessages(wire.KindSealRequest, 1, 2).stop() // a further one would expand the deferred record
 		s.deferEntry(2)
 		defer s.holdMessages(wire.KindHeartbeat, 1, 2).stop()
 		countBatches := func(id wire.HostID) int { return s.getHost(id).process.loop.CountBatches() }

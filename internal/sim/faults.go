@@ -16,7 +16,9 @@ type faults struct {
 	triggeredCount        int
 	processCount          uint64
 	hasStartedRetiredHost bool
-	tailLossHost          *host
+	// tailLossHosts have lost frames that another host may not have sealed yet, the last of them at tailLostAt.
+	tailLossHosts []wire.HostID
+	tailLostAt    time.Duration
 }
 
 // faultKind is one fault. It hits h, which is often a leader's host, for duration.
@@ -49,10 +51,10 @@ var faultKinds = []faultKind{
 	{name: "state machine error", inject: onReplica(func(r *replica, _ time.Duration) { r.state.failureCount = 1 })},
 
 	{name: "kill", inject: func(h *host, duration time.Duration) { h.restart(false, duration) }},
-	{name: "power loss", inject: func(h *host, duration time.Duration) { h.restart(true, duration) }},
+	{name: "power loss", inject: injectPowerLoss},
 	{name: "power loss of all", inject: func(h *host, duration time.Duration) {
 		for _, other := range h.world.hosts {
-			other.restart(true, h.world.drawDuration(duration))
+			injectPowerLoss(other, h.world.drawDuration(duration))
 		}
 	}},
 	{name: "crash countdown", inject: func(h *host, _ time.Duration) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,6 +20,7 @@ type unsealedTail struct {
 type frameLocation struct {
 	path       string
 	start, end int64
+	durableAt  time.Duration
 }
 
 func (t *unsealedTail) observeOperation(operation vfs.Operation, filePath string) {
@@ -37,7 +39,7 @@ func (p *process) recordFrame() (isSealed bool) {
 	if t.hasSecondRecord || !t.hasFrame {
 		return len(t.frames) == 0
 	}
-	var frame frameLocation
+	frame := frameLocation{durableAt: p.host.world.now}
 	frame.path, frame.start, frame.end = p.storage.Log.LocateLastFrame()
 	t.frames = append(t.frames, frame)
 	p.host.world.count("unsealed write")
@@ -77,23 +79,74 @@ func (h *host) loseUnsealedTail(firstIndex int) {
 	h.promises = selectSealedPromises(h.promises)
 }
 
-// injectTailLoss always hits the same host. Often all hosts lose power, so that no peer remembers what it has acknowledged.
+// injectTailLoss lets h lose its tail, and further hosts of a minority. Often all hosts lose power, so that no peer remembers what those have
+// acknowledged.
 func injectTailLoss(h *host, duration time.Duration) {
 	w := h.world
-	if w.faults.tailLossHost == nil {
-		w.faults.tailLossHost = h
+	if !h.tryTailLoss(duration) {
+		return
 	}
-	onForgetfulHost(func(h *host, duration time.Duration) {
-		if count := len(h.disk.tail.frames); count > 0 && h.process != nil && h.disk.crashImage == nil && w.settings.volumeBytes == 0 {
-			h.loseUnsealedTail(pick(w.random, 0, w.random.IntN(count)))
-			w.schedule(pick(w.random, 0, duration), h.start)
-			for _, other := range w.hosts {
-				if other != h && w.drawChance(0.8) {
-					other.restart(true, w.drawDuration(duration))
-				}
+	for _, other := range w.hosts {
+		if other != h && w.drawChance(0.8) && !other.tryTailLoss(duration) {
+			other.restart(true, w.drawDuration(duration))
+		}
+	}
+}
+
+// injectPowerLoss lets h lose its tail, if the settings and the fault model allow that.
+func injectPowerLoss(h *host, downtime time.Duration) {
+	if !h.world.settings.losesTails || !h.tryTailLoss(downtime) {
+		h.restart(true, downtime)
+	}
+}
+
+// tryTailLoss restarts h without some of its unsealed frames, and reports false if it has none or must keep them.
+func (h *host) tryTailLoss(downtime time.Duration) (isLost bool) {
+	w, count := h.world, len(h.disk.tail.frames)
+	if count == 0 || h.process == nil || h.disk.crashImage != nil || w.settings.volumeBytes != 0 {
+		return false
+	}
+	if !slices.ContainsFunc(w.hosts, func(other *host) bool { return other.hasTailFrom(w.faults.tailLostAt) }) {
+		w.faults.tailLossHosts = nil // the other hosts have sealed whatever those have lost
+	}
+	hosts := append(slices.Clone(w.faults.tailLossHosts), h.id)
+	if w.includesMajority(hosts) {
+		return false
+	}
+	onForgetfulHost(func(h *host, downtime time.Duration) {
+		if slices.ContainsFunc(hosts, func(id wire.HostID) bool { return id != h.id }) {
+			w.count("two hosts lost their tails")
+		}
+		isLost, w.faults.tailLossHosts, w.faults.tailLostAt = true, hosts, w.now
+		h.loseUnsealedTail(pick(w.random, 0, w.random.IntN(count)))
+		w.schedule(pick(w.random, 0, downtime), h.start)
+	})(h, downtime)
+	return isLost
+}
+
+// hasTailFrom reports whether h has an unsealed frame that was durable at instant.
+func (h *host) hasTailFrom(instant time.Duration) bool {
+	return len(h.disk.tail.frames) > 0 && h.disk.tail.frames[0].durableAt <= instant
+}
+
+// includesMajority reports whether hosts are a majority of two or more voters in a membership that is committed or in use.
+func (w *world) includesMajority(hosts []wire.HostID) bool {
+	isIncluded := func(voter wire.Member) bool { return slices.Contains(hosts, voter.Host) }
+	isMajority := func(voters []wire.Member) bool {
+		return len(voters) > 1 && hasQuorum(&wire.Membership{Voters: voters}, isIncluded)
+	}
+	for _, g := range w.groups {
+		memberships := []*wire.Membership{g.membership}
+		for _, h := range w.hosts {
+			if h.process != nil && h.process.loop.GetReplica(g.id) != nil {
+				memberships = append(memberships, h.process.loop.GetReplica(g.id).GetMembership())
 			}
 		}
-	})(w.faults.tailLossHost, duration)
+		if slices.ContainsFunc(memberships, func(m *wire.Membership) bool { return m != nil && (isMajority(m.Voters) || isMajority(m.Outgoing)) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func selectSealedPromises(promises map[wire.GroupID]*promise) map[wire.GroupID]*promise {

@@ -16,7 +16,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// drawTailLossSettings is drawSettings for hosts that are busy enough to have unsealed frames, and of which one loses them.
+// drawTailLossSettings is drawSettings for hosts that are busy enough to have unsealed frames, and of which a minority loses them.
 func drawTailLossSettings(random *rand.Rand) settings {
 	s := pick(random, drawSettings, drawSettings, drawExtensionSettings)(random)
 	s.callInterval = s.electionTimeout / 40
@@ -48,7 +48,7 @@ func TestSeedsWithLostTails(t *testing.T) {
 		return !t.Failed()
 	})
 	for _, name := range []string{
-		"unsealed write", "lost an unsealed tail", "audit without the unsealed tail", "seal request",
+		"unsealed write", "lost an unsealed tail", "two hosts lost their tails", "audit without the unsealed tail", "seal request",
 		"write ended before an earlier one", "overlapping write failed",
 	} {
 		if t.Logf("%s: %d", name, totals[name]); totals[name] == 0 && *seedCount == 0 {
