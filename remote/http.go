@@ -19,6 +19,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
@@ -96,6 +97,7 @@ type httpCall struct {
 	*serverConnection
 	writer  http.ResponseWriter
 	request *http.Request
+	query   url.Values
 	groupID termraft.GroupID
 	outcome termraft.Outcome
 }
@@ -118,6 +120,11 @@ func (s *Server) serveHTTPCall(writer http.ResponseWriter, request *http.Request
 		call.groupID = termraft.GroupID(group)
 	}
 	if err == nil {
+		if call.query, err = input.ParseQuery(request.URL.RawQuery); err != nil {
+			err = fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		}
+	}
+	if err == nil {
 		err = handle(call)
 	}
 	if isAbsent := errors.Is(err, ErrGroupNotFound) || errors.Is(err, termraft.ErrRemoved); isAbsent && call.outcome == termraft.NotLeader {
@@ -135,26 +142,6 @@ func parseNumber(name, text string) (uint64, error) {
 		return 0, fmt.Errorf("%w: %s is %.40q, expected an unsigned integer", ErrInvalidRequest, name, text)
 	}
 	return number, nil
-}
-
-// getParameter refuses a parameter that is given twice, since either value would answer only a part of the request.
-func (c *httpCall) getParameter(name string) (value string, exists bool, err error) {
-	query, err := url.ParseQuery(c.request.URL.RawQuery)
-	if err != nil {
-		return "", false, fmt.Errorf("%w: parse the query: %w", ErrInvalidRequest, err)
-	} else if count := len(query[name]); count > 1 {
-		return "", false, fmt.Errorf("%w: the parameter %s is given %d times, expected once", ErrInvalidRequest, name, count)
-	}
-	return query.Get(name), query.Has(name), nil
-}
-
-// getNumber returns 0 for a parameter that is absent.
-func (c *httpCall) getNumber(name string) (uint64, error) {
-	text, _, err := c.getParameter(name)
-	if err != nil {
-		return 0, err
-	}
-	return parseNumber(name, text)
 }
 
 // admitRequest returns the replica for request, whose Group has the request's priority.
@@ -186,7 +173,7 @@ func (c *httpCall) admitBody(request *wireRequest) (_ Replica, err error) {
 }
 
 func (c *httpCall) registerSession() error {
-	window, err := c.getNumber("window")
+	window, err := parseNumber("window", c.query.Get("window"))
 	if err != nil {
 		return err
 	}
@@ -226,8 +213,8 @@ func (c *httpCall) proposeCommand() error {
 }
 
 func (c *httpCall) runQuery() error {
-	minIndex, indexErr := c.getNumber("min_index")
-	minTerm, termErr := c.getNumber("min_term")
+	minIndex, indexErr := parseNumber("min_index", c.query.Get("min_index"))
+	minTerm, termErr := parseNumber("min_term", c.query.Get("min_term"))
 	if err := cmp.Or(indexErr, termErr); err != nil {
 		return err
 	}

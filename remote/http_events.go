@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,14 +17,10 @@ import (
 const httpHeartbeatsPerTimeout = 3
 
 func (c *httpCall) parseWatch() (request watchRequest, err error) {
-	key, hasKey, keyErr := c.getParameter("key")
-	prefix, hasPrefix, prefixErr := c.getParameter("prefix")
-	if err := cmp.Or(keyErr, prefixErr); err != nil {
-		return request, err
-	} else if hasKey == hasPrefix {
+	if c.query.Has("key") == c.query.Has("prefix") {
 		return request, fmt.Errorf("%w: pass either the parameter key or the parameter prefix", ErrInvalidRequest)
 	}
-	request.keys = termraft.KeySet{Key: key + prefix, IsPrefix: hasPrefix}
+	request.keys = termraft.KeySet{Key: c.query.Get("key") + c.query.Get("prefix"), IsPrefix: c.query.Has("prefix")}
 	if text := c.request.Header.Get("Last-Event-ID"); text != "" {
 		if err := request.cursor.UnmarshalText([]byte(text)); err != nil {
 			return request, fmt.Errorf("%w: Last-Event-ID: %w", ErrInvalidRequest, err)

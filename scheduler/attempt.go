@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// attemptOffsetBits is the size of the offset by which the attempts of a term start above those of the previous one.
+	// attemptOffsetBits is the size of the offset by which the attempts of a term start above its number.
 	attemptOffsetBits = 20
 	// maxFormerWorkerBytes bounds taskRecord.formerWorkers. Beyond it the field is allWorkers.
 	maxFormerWorkerBytes = 512
@@ -18,7 +18,7 @@ const (
 //
 // An index repeats after a restore, a recovery or a re-creation. Each of those raises the term to the Unix microseconds, so
 // a counter that is at least the term continues above the attempts of the lost log. A term that is ahead of the clock may rise
-// by less, so each term also adds an offset of its own. See journal/bugs/attempt-repeats-in-another-history.md.
+// by less, so each term has an offset of its own, worth at most a second. See journal/bugs/attempt-repeats-in-another-history.md.
 func (s *state) allocateAttempt(index uint64) uint64 {
 	switch term := s.entry.Term; {
 	case !s.hasPreconditions:
@@ -26,7 +26,7 @@ func (s *state) allocateAttempt(index uint64) uint64 {
 	case !s.hasProtocol7Rules:
 		return index
 	case term != s.attemptTerm:
-		s.lastAttempt, s.attemptTerm = max(s.lastAttempt, term)+term*0x9e3779b97f4a7c15>>(64-attemptOffsetBits), term
+		s.lastAttempt, s.attemptTerm = max(s.lastAttempt, term+term*0x9e3779b97f4a7c15>>(64-attemptOffsetBits)), term
 	}
 	s.lastAttempt++
 	return s.lastAttempt

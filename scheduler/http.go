@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/certs"
+	"github.com/lorimer-scheduling/termraft/internal/input"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
@@ -70,6 +72,7 @@ func (s *Service) NewHTTPHandler() http.Handler {
 type httpCall struct {
 	writer       http.ResponseWriter
 	request      *http.Request
+	query        url.Values
 	shard        *Shard
 	worker, task string
 	callerID     string // the worker that the client's certificate names, if any
@@ -86,6 +89,9 @@ func (c *httpCall) parsePath(service *Service) error {
 	}
 	if c.shard, err = service.findShard(c.request.Context(), termraft.GroupID(group)); err != nil {
 		return err
+	}
+	if c.query, err = input.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	if c.worker, c.task = c.request.PathValue("worker"), c.request.PathValue("task"); c.worker != "" {
 		return c.checkWorker(c.worker)
@@ -121,7 +127,7 @@ func (c *httpCall) submitTask() error {
 	if err != nil {
 		return err
 	}
-	if limitText := c.request.URL.Query().Get("attempt_limit"); limitText != "" {
+	if limitText := c.query.Get("attempt_limit"); limitText != "" {
 		return c.submitLimitedTask(limitText, spec)
 	}
 	prefix, err := c.encodeLeaseClock()

@@ -72,7 +72,7 @@ func (c *httpCall) writePage(name string, listItems func(afterID string) any) er
 	if err := c.shard.Group.ReadBarrier(c.request.Context()); err != nil {
 		return err
 	}
-	writeJSON(c.writer, http.StatusOK, map[string]any{name: listItems(c.request.URL.Query().Get("after")), "lease_clock": c.getLeaseClock()})
+	writeJSON(c.writer, http.StatusOK, map[string]any{name: listItems(c.query.Get("after")), "lease_clock": c.getLeaseClock()})
 	return nil
 }
 

@@ -10,7 +10,7 @@ var errPreconditionRequired = errors.New("precondition required")
 
 // parsePrecondition returns the query parameter name. isEnforced is false if the group cannot check it yet.
 func (c *httpCall) parsePrecondition(name string) (value uint64, isEnforced bool, err error) {
-	text := c.request.URL.Query().Get(name)
+	text := c.query.Get(name)
 	if value, err = strconv.ParseUint(text, 10, 64); err != nil && text != "" {
 		return 0, false, fmt.Errorf("%w: %s is %q, expected an unsigned integer", ErrInvalidRequest, name, text)
 	}

@@ -91,6 +91,26 @@ func TestAttemptDoesNotRepeatInAnotherHistory(t *testing.T) {
 	}
 }
 
+func TestAttemptRisesInANewHistoryAfterManyTerms(t *testing.T) {
+	const unixMicroseconds, termCount = 1_800_000_000_000_000, 100
+	var previous uint64
+	for _, firstTerm := range []uint64{unixMicroseconds, unixMicroseconds + 2e6} { // the second group is created 2 s later
+		r := newProtocol7Replica(t)
+		r.expectCode(AppendSubmitTask(nil, "t", nil), CodeOK)
+		for term := firstTerm; term < firstTerm+termCount; term++ {
+			r.expectCode(AppendRegisterWorker(nil, "w", 1), CodeOK)
+			r.index++
+			r.Apply(termraft.Entry{Index: r.index, Term: term, Data: r.planAssignments(term)})
+			task, _ := r.GetTask("t")
+			if task.Attempt <= previous {
+				t.Fatalf("term %d has the attempt %d, expected more than %d", term, task.Attempt, previous)
+			}
+			previous = task.Attempt
+			r.deregisterWorker("w")
+		}
+	}
+}
+
 func TestAttemptRisesAcrossTheFinalization(t *testing.T) {
 	r := newTestReplica(t)
 	r.index = 1 << 40
@@ -348,6 +368,21 @@ func TestDelayedCommandWithoutALeaseClockHasNoEffect(t *testing.T) {
 		r.expectCode(registration, CodeOK)
 		r.deregisterWorker("w")
 		r.expectCode(registration, CodeStaleLeaseClock)
+	})
+}
+
+func TestFinishWithoutAnAttemptEndsNoLaterAssignmentAcrossTheFinalization(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected 5", func(t *testing.T) {
+		r := newTestReplica(t)
+		r.expectCode(AppendSubmitTask(nil, "t", nil), CodeOK)
+		r.expectCode(AppendRegisterWorker(nil, "w", 1), CodeOK)
+		r.assignTasks()
+		r.expectCode(enableCommand, CodeOK)
+		r.deregisterWorker("w")
+		r.expectCode(enableProtocol7Command, CodeOK)
+		r.expectCode(AppendRegisterWorker(nil, "w", 1), CodeOK)
+		r.assignTasks()
+		r.expectCode(AppendFinishTask(nil, "t", "w"), CodeTaskNotAssigned)
 	})
 }
 

@@ -60,7 +60,7 @@ type Task struct {
 	State TaskState
 	// Worker is the assignee, or the worker that finished the task. It is empty for a pending task.
 	Worker string
-	// Attempt identifies the assignment to Worker. It rises with each assignment, so a later task with the same ID does
+	// Attempt identifies the assignment to Worker. It rises with each assignment, and a later task with the same ID does
 	// not repeat it, even after a restore, a recovery or a re-creation of the group. It fits in the 53 bits of a JSON number.
 	// It is 0 for a pending task, and for an assignment from before the upgrade from release 0.4.0 was finalized.
 	Attempt uint64

@@ -4,9 +4,9 @@ Found by a model that tested the HTTP clients, with `GET /events?prefix=a/&prefi
 
 **Cause.** `URL.Query().Get` takes the first value, and drops malformed pairs.
 
-**Fix.** Every parameter of `remote`'s HTTP handlers is read by one function, which refuses a repeated parameter and a malformed query with
-400. The admin API did so already.
+**Fix.** One function parses the query, and refuses a repeated parameter and a malformed query with 400. The admin API did so already. The first
+fix missed the scheduler's HTTP API, where a model that tested it had `attempt_limit` dropped.
 
 **Cost.** None.
 
-**Test.** `TestHTTPRefusesAnAmbiguousRequest`.
+**Tests.** `TestHTTPRefusesAnAmbiguousRequest`, and three requests in the scheduler's `lifecycle_test.go`.
