@@ -240,6 +240,9 @@ func (a *Agent) updateHint(r *replica, facts *replicaFacts) {
 	summary, record := facts.summary, facts.record
 	hint := raft.Hint{IsDestroyed: record.State == catalogstate.GroupDestroyed, IsHostLost: a.isDeclaredLost}
 	hint.PreferredLeaders = record.PreferredLeaders
+	if record.LeaderZonesVersion != 0 {
+		hint.LeaderZones = wire.CatalogStamp{Lineage: a.stored.Catalog.Lineage, Epoch: record.LeaderZonesVersion}
+	}
 	// A host that is waiting to be added must not be told that it is no member.
 	needsHosts := summary.Latest == nil || summary.IsLeaderOverdue || summary.Retention != wire.RetainNone
 	if record.State == catalogstate.GroupCreated && !facts.isWaitingToJoin() && needsHosts {

@@ -22,14 +22,19 @@ func readClock(clock int32) time.Duration {
 	return time.Duration(value.Nano())
 }
 
-func (r *counterReader) readCounters() counters {
+// readProcessCounters returns the counters without the idle time.
+func readProcessCounters() counters {
 	// Under testing/synctest the clock is virtual, and the machine's load must not change a test's timing.
 	if (readClock(unix.CLOCK_REALTIME) - time.Duration(time.Now().UnixNano())).Abs() > time.Minute {
 		return counters{}
 	}
-	result := counters{elapsed: readClock(unix.CLOCK_MONOTONIC), used: readClock(unix.CLOCK_PROCESS_CPUTIME_ID)}
+	return counters{elapsed: readClock(unix.CLOCK_MONOTONIC), used: readClock(unix.CLOCK_PROCESS_CPUTIME_ID)}
+}
+
+func (r *counterReader) readCounters() counters {
+	result := readProcessCounters()
 	var cores unix.CPUSet
-	if unix.SchedGetaffinity(0, &cores) != nil {
+	if result.elapsed == 0 || unix.SchedGetaffinity(0, &cores) != nil {
 		return result
 	}
 	file, err := os.Open("/proc/stat")

@@ -6,3 +6,5 @@ package cpuload
 type counterReader struct{}
 
 func (*counterReader) readCounters() counters { return counters{} }
+
+func readProcessCounters() counters { return counters{} }

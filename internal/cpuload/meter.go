@@ -1,4 +1,4 @@
-// Package cpuload measures how much more CPU time this process could use.
+// Package cpuload measures how much CPU time this process uses, and how much more it could use.
 package cpuload
 
 import (

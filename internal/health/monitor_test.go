@@ -61,3 +61,23 @@ func TestPeriodWithoutAnAnswerLowersNoLeastRoundTrip(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersWithoutGroupsAreNoReference(t *testing.T) {
+	newLink := func(priority wire.Priority, load int, waitMicroseconds uint64) *Link {
+		return &Link{
+			Report:  wire.HostReport{Priority: priority, Load: load},
+			Service: wire.ServiceReport{IsPresent: true, FrameWait: waitMicroseconds},
+		}
+	}
+	links := []*Link{
+		newLink(wire.PrioritySlow, 0, 200), newLink(wire.PriorityRecovering, 0, 100),
+		newLink(wire.PriorityNormal, 1000, 8000), newLink(wire.PriorityNormal, 3000, 9000),
+	}
+	monitor := NewMonitor(0, time.Second)
+	for index, expectedSlowWait := range []time.Duration{200 * time.Microsecond, 0} {
+		s := monitor.TakeSample(time.Duration(index+1)*time.Second, 0, 0, links)
+		if s.FrameWait.Peer != 8*time.Millisecond || s.PeerLoad != 2000 || s.NewSlowPeerWait != expectedSlowWait {
+			t.Errorf("sample %d has FrameWait.Peer %v, PeerLoad %d and NewSlowPeerWait %v", index, s.FrameWait.Peer, s.PeerLoad, s.NewSlowPeerWait)
+		}
+	}
+}

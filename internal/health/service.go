@@ -15,6 +15,17 @@ type ApplyTimes struct {
 	Median, High time.Duration
 }
 
+// CPUUsage describes the work of the process in a period.
+type CPUUsage struct {
+	// Share is the part of its cores' time that the process has used, or zero if that is unknown.
+	Share float64
+	// HasJobs says that a leader job of the host is running.
+	HasJobs bool
+}
+
+// RecordCPUUsage supplies the usage of the period that the next TakeSample ends.
+func (m *Monitor) RecordCPUUsage(usage CPUUsage) { m.cpuUsage = usage }
+
 const maxCarriedWait = 20 * time.Millisecond
 
 // RecordProcessing notes that the loop processes a frame with timing at now.
@@ -36,7 +47,7 @@ func (m *Monitor) RecordApplyTimes(times ApplyTimes) {
 }
 
 // compareService sets Sample.Service, FrameWait and ApplyTime. Peers send frames whether or not this host runs, so their
-// wait includes every cause of a late loop, and does not depend on what this host leads or admits.
+// wait includes every cause of a late loop, even on a host that leads and admits nothing.
 func (m *Monitor) compareService(s *Sample, links []*Link) {
 	wait := m.computeMedian(links, func(l *Link) time.Duration { return l.frameWaits.endPeriod() })
 	// Work that arrives at a random time meets a late step with a probability of its share of the period, and waits for half.
@@ -46,7 +57,7 @@ func (m *Monitor) compareService(s *Sample, links []*Link) {
 	m.squaredLateness, m.periodLateness = 0, 0
 	// A period with few frames can miss every pause. The bound keeps one long pause from counting in many periods.
 	s.FrameWait.Own = max(wait, min(m.sample.FrameWait.Own, maxCarriedWait)*2/3)
-	s.ApplyTime.Own = m.applyTimes.Median
+	s.ApplyTime.Own, s.CPU = m.applyTimes.Median, m.cpuUsage
 	// Hosts that pause at the same times see no wait in each other's frames, but their timers are late. Work that arrives
 	// during a pause waits for half of it.
 	reportedWait := max(s.FrameWait.Own, s.Lateness/2)
@@ -55,8 +66,7 @@ func (m *Monitor) compareService(s *Sample, links []*Link) {
 	}
 	// A peer of protocol version 5 reports neither.
 	m.reportingLinks = slices.DeleteFunc(append(m.reportingLinks[:0], links...), func(l *Link) bool { return !l.Service.IsPresent })
-	s.FrameWait.Peer = m.computeMedian(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.FrameWait) })
-	s.PeerLoad = int(m.computeMedian(links, func(l *Link) time.Duration { return time.Duration(l.Report.Load) }))
+	s.FrameWait.Peer = m.computeReference(m.reportingLinks, func(l *Link) time.Duration { return convertToDuration(l.Service.FrameWait) })
 	s.FrameWait.Count = len(m.reportingLinks)
 	// A peer that has applied nothing since its start is no reference.
 	m.reportingLinks = slices.DeleteFunc(m.reportingLinks, func(l *Link) bool { return l.Service.HighApplyTime == 0 })

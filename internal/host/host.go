@@ -16,8 +16,10 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/apply"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
+	"github.com/lorimer-scheduling/termraft/internal/cpuload"
 	"github.com/lorimer-scheduling/termraft/internal/engine"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/health"
 	"github.com/lorimer-scheduling/termraft/internal/job"
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/pull"
@@ -127,6 +129,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 	hasNewHistory := h.Registry.BeginHistory(stored)
 	limits := loop.GetDefaultLimits(config.MaxPendingBytes, config.SnapshotLogBytes)
 	limits.StreamRetention, limits.StreamRetentionBytes = config.ChangeStreamRetention, config.ChangeStreamBytes
+	var usageMeter cpuload.UsageMeter
 	h.Engine, err = engine.Start(engine.Config{
 		Loop: loop.Config{
 			Host: config.HostID, Contacts: h.Registry.ListContacts(), ElectionTimeout: config.ElectionTimeout,
@@ -135,6 +138,9 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory, SealsEveryWrite: config.SealEveryWrite,
 			AdoptionErr: h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
+			TakeCPUUsage: func() health.CPUUsage {
+				return health.CPUUsage{Share: usageMeter.TakeShare(), HasJobs: h.JobCounters.Running.Load() > 0}
+			},
 			GetRestoredDirectory: func(host wire.HostID) wire.DirectoryID {
 				return storage.DeriveRestoredDirectory(config.ClusterID, host)
 			},

@@ -54,8 +54,10 @@ func (s *Supervisor) runOnce(job Job, leadership *Leadership, status *Status, ha
 			// The term's context references this one until it is cancelled. A job's own handle stays valid for the term.
 			run.cancel(nil)
 		}
+		s.config.Counters.Running.Add(-1)
 		handleResult(run.err)
 	}
+	s.config.Counters.Running.Add(1)
 	run.execute(func() error { return job.Run(run) })
 }
 

@@ -48,8 +48,9 @@ type Replica interface {
 
 // Counters holds the totals of a host's supervisors.
 type Counters struct {
-	Stuck    atomic.Int64
-	Failures atomic.Uint64
+	// Running counts the runs that have not returned, and Stuck those of them that ignore their cancellation.
+	Running, Stuck atomic.Int64
+	Failures       atomic.Uint64
 }
 
 // Config configures a Supervisor.

@@ -181,3 +181,17 @@ func TestPauseOfTheProcessDoesNotMakeARunStuck(t *testing.T) {
 		}
 	})
 }
+
+func TestRunCountsAsRunningUntilItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := startSupervisor(t, func(run *Run) error {
+			<-run.Context.Done()
+			return nil
+		})
+		countInTerm := r.counters.Running.Load()
+		r.setTerm(0)
+		if countAfterTerm := r.counters.Running.Load(); countInTerm != 1 || countAfterTerm != 0 {
+			t.Errorf("Counters.Running is %d in the term and %d after it, expected 1 and 0", countInTerm, countAfterTerm)
+		}
+	})
+}

@@ -34,8 +34,8 @@ type PriorityTracker struct {
 	IgnoresSlowness bool
 	// The owner sets these.
 	IsDraining, HasDiskFault, IsDiskFull, IsRestarting bool
-	// Load is the total weight of the groups that the host leads.
-	Load int
+	// Load is the total weight of the LeaderCount groups that the host leads.
+	Load, LeaderCount int
 
 	isFreezing bool
 
@@ -47,12 +47,10 @@ type PriorityTracker struct {
 	// frameWaitTest finds a lack of CPU time and a slow interface, and applyTest slow state machines.
 	frameWaitTest, applyTest sustainedTest
 	slowness                 Slowness
-	// residualWaitTest finds the smaller wait that remains once a late host has handed over its groups.
-	residualWaitTest sustainedTest
-	wasLate          bool
-	// slowAt is the time of the last verdict.
-	slowAt time.Duration
-	// unstableUntil prolongs a penalty while the host's mean delay is an outlier.
+	ownWork                  ownWork
+	probation                probation
+	loadOffset               int
+	// unstableUntil prolongs a penalty while the host's mean delay is an outlier, or it has a residual wait.
 	unstableUntil time.Duration
 }
 
@@ -97,21 +95,63 @@ func (s *PriorityTracker) GetPriority(now time.Duration) (priority wire.Priority
 // RecordFailure notes that the host could not serve at now. A requested step-down is no failure.
 func (s *PriorityTracker) RecordFailure(now time.Duration) { s.failure.extend(now, s.ElectionTimeout) }
 
-// Update compares the host with its peers. The comparison does not depend on leadership, so a host that has handed over
-// its groups knows when it has recovered. Where all hosts are equally slow, none is an outlier.
+// WaitProbeInterval is the longest time between two steps of a loop that IsPossiblyLate.
+const WaitProbeInterval = minGain
+
+// IsPossiblyLate reports whether the loop has recently waited too long. It must then keep a timer, because only a step that
+// is due during a pause shows that pause, and a host with few calls has few steps.
+func (s *PriorityTracker) IsPossiblyLate() bool { return s.frameWaitTest.evidence > 0 }
+
+// GetLoadOffset returns what the host adds to the load that it reports, so that its peers return its groups by degrees.
+func (s *PriorityTracker) GetLoadOffset() int { return s.loadOffset }
+
+// GetWithheldPermille returns the wire.ServiceReport.WithheldPermille of the host.
+func (s *PriorityTracker) GetWithheldPermille() uint64 {
+	return uint64(1000 * s.probation.withheldShare)
+}
+
+// updateRecovery decides when a host that has a penalty gets groups again, and how many.
+func (s *PriorityTracker) updateRecovery(now time.Duration, sample *health.Sample) {
+	// Hosts that had a penalty at different times must not leave all groups to a minority, which that would overload. A
+	// host whose present delays are too long is no help, so unstableUntil stays.
+	if leavesOnlyMinority(sample) {
+		s.slow.shorten(now)
+		s.reportedSlow.shorten(now)
+		s.failure.shorten(now)
+	}
+	// A penalty begins on a delay that no stall explains, but ends only when the stalls have ended too. Otherwise a host
+	// that loses packets or waits for a core would be given groups, and lose them again.
+	isUnstable := (now < s.getPenaltyEnd() || s.probation.isActive()) &&
+		computeExcess(sample.RoundTrip+sample.WriteTime, sample.Delay.Peer, max(sample.Delay.Peer, minGain)) > 0
+	hasResidualWait := s.probation.addPeriod(sample)
+	if isUnstable || hasResidualWait {
+		s.unstableUntil = now + minPenalty
+	}
+	if hasResidualWait && now >= s.slow.until {
+		s.probation.prolong(sample.Elapsed)
+	}
+	if now >= s.getPenaltyEnd() {
+		s.probation.advance(sample.Elapsed)
+	}
+	if s.probation.isActive() {
+		s.reportedSlow.relapseUntil = max(s.reportedSlow.relapseUntil, now+maxPenalty)
+	}
+	s.loadOffset = int(float64(sample.PeerLoad) * s.probation.withheldShare)
+}
+
+// Update compares the host with its peers. Where all hosts are equally slow, none is an outlier.
 func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	s.isFreezing = sample.FrozenShare >= minFrozenShare || s.isFreezing && sample.FrozenShare > minFrozenShare/4
 	if sample.PeerCount == 0 {
+		s.frameWaitTest = sustainedTest{}
 		return
 	}
-	roundTrip := sample.LeastRoundTrip
-	delay := sample.Delay
-	noise := max(delay.Peer, minGain)
-	// A penalty begins on a delay that no stall explains, but ends only when the stalls have ended too. Otherwise a host
-	// that loses packets or waits for a core would be given groups, and lose them again.
-	if now < s.getPenaltyEnd() && computeExcess(sample.RoundTrip+sample.WriteTime, delay.Peer, noise) > 0 {
-		s.unstableUntil = now + minPenalty
+	s.updateRecovery(now, sample)
+	if s.ownWork.addPeriod(now, sample, s.Load, s.LeaderCount) {
+		return // whatever delays the loop also delays the measurement of round trips, writes and Apply
 	}
+	roundTrip, delay, wait := sample.LeastRoundTrip, sample.Delay, getWait(sample)
+	noise := max(delay.Peer, minGain)
 	// These tests judge the previous period.
 	judgedRoundTrip := health.Comparison{Own: s.roundTripTest.previous.Own, Peer: roundTrip.Peer}
 	judgedDelay := health.Comparison{Own: s.delayTest.previous.Own, Peer: delay.Peer}
@@ -119,16 +159,7 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
-	// A wait that comes with the host's groups would follow them. The balancer moves the others away instead.
-	wait, hasUsualLoad := sample.FrameWait, s.Load <= 2*sample.PeerLoad+IdleWeight
-	wait.Own = max(wait.Own, sample.PauseWait)
-	isWaitExcessive := wait.Count > 0 && hasUsualLoad && computeExcess(wait.Own, wait.Peer, 0) > 0
-	isLate := s.frameWaitTest.addPeriod(isWaitExcessive, sample.Elapsed)
-	s.residualWaitTest.addPeriod(wait.Count > 0 && wait.Own > wait.Peer+max(wait.Peer, minResidualWait), sample.Elapsed)
-	s.wasLate = isLate || s.wasLate && now < s.getPenaltyEnd()
-	if s.wasLate && !s.IgnoresSlowness && s.residualWaitTest.evidence > sustainedExcessTime/2 {
-		s.unstableUntil = max(s.unstableUntil, now+minPenalty)
-	}
+	isLate := s.frameWaitTest.addPeriod(wait.Count > 0 && computeExcess(wait.Own, wait.Peer, 0) > 0, sample.Elapsed)
 	apply := sample.ApplyTime
 	appliesSlowly := s.applyTest.addPeriod(apply.Count > 0 && apply.Own > slowApplyFactor*apply.Peer+minApplyGain, sample.Elapsed)
 	switch {
@@ -143,18 +174,25 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	case isFreezingAlone:
 		s.slowness = Slowness{"a frame waits for the event loop for", wait}
 	default:
-		// Hosts that were slow at different times must not leave all groups to a minority, which that would overload.
-		if 2*(sample.PenalizedPeerCount+1) > sample.PeerCount+1 && now-s.slowAt >= minPenalty {
-			s.slow.until, s.unstableUntil = min(s.slow.until, now), min(s.unstableUntil, now)
-			s.reportedSlow.until = min(s.reportedSlow.until, now)
-		}
 		return
 	}
-	s.slowAt = now
 	s.reportedSlow.extend(now, s.ElectionTimeout)
 	if !s.IgnoresSlowness {
 		s.slow = s.reportedSlow
+		s.probation.begin(s.slow.duration)
 	}
+}
+
+// getWait returns the wait for the loop, in which a pause counts even if no frame has met it.
+func getWait(sample *health.Sample) health.Comparison {
+	wait := sample.FrameWait
+	wait.Own = max(wait.Own, sample.PauseWait)
+	return wait
+}
+
+// leavesOnlyMinority reports whether most hosts have a penalty if this one has.
+func leavesOnlyMinority(sample *health.Sample) bool {
+	return 2*(sample.PenalizedPeerCount+1) > sample.PeerCount+1
 }
 
 // Slowness is the measurement by which a host is slow.
@@ -180,15 +218,25 @@ const (
 
 // penalty is a period that grows for a host that flaps.
 type penalty struct {
-	until, duration time.Duration
+	extendedAt, until, duration time.Duration
+	// relapseUntil is the end of the time in which another penalty is longer.
+	relapseUntil time.Duration
+}
+
+// shorten ends the period if it has lasted for minPenalty since its last cause.
+func (p *penalty) shorten(now time.Duration) {
+	if now-p.extendedAt >= minPenalty {
+		p.until = min(p.until, now)
+	}
 }
 
 func (p *penalty) extend(now, electionTimeout time.Duration) {
-	if now-p.until > maxPenalty {
+	if now > p.relapseUntil {
 		p.duration = 0
 	}
 	if p.duration == 0 || now >= p.until {
 		p.duration = max(min(2*p.duration, maxPenalty), minPenaltyTimeouts*electionTimeout, minPenalty)
 	}
-	p.until = now + p.duration
+	p.extendedAt, p.until = now, now+p.duration
+	p.relapseUntil = p.until + maxPenalty
 }

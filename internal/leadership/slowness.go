@@ -42,7 +42,7 @@ func (t *slownessTest) addPeriod(c health.Comparison, noise, elapsed time.Durati
 const (
 	// sustainedExcessTime is the net time for which a delay must be excessive. A garbage collection or one pause is shorter.
 	sustainedExcessTime = time.Second
-	// minResidualWait replaces minGain for a host that has been late. Without its groups it needs less CPU time, and waits less.
+	// minResidualWait replaces minGain for a host that has been slow. Without its groups it needs less CPU time, and waits less.
 	minResidualWait = time.Millisecond
 	// A host applies slowly if its median state machine takes slowApplyFactor times as long as the peer's slow ones, and
 	// minApplyGain more.

@@ -9,9 +9,11 @@ func (l *Loop) finishFrames() {
 	e := &l.environment
 	sample := l.monitor.GetSample()
 	report := wire.HostReport{
-		Priority: e.Priority, Load: e.Load, RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime,
+		Priority: e.Priority, Load: e.Load + l.priority.GetLoadOffset(), RoundTrip: sample.RoundTrip, WriteTime: sample.WriteTime,
 		LeastRoundTrip: sample.LeastRoundTrip.Own, Silence: sample.Silence,
 	}
+	service := sample.Service
+	service.WithheldPermille = e.WithheldPermille
 	held := e.Outgoing[:0]
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)
@@ -22,7 +24,7 @@ func (l *Loop) finishFrames() {
 		}
 		info := wire.FrameInfo{
 			Sequence: l.stepCount, RoundSteps: l.stepCount - l.getRoundStart().step, Catalog: l.cluster.stamp,
-			AppVersion: l.config.AppVersion, Report: report, Service: sample.Service,
+			AppVersion: l.config.AppVersion, Report: report, Service: service,
 			DiskFull: e.Space.IsFull && !e.DiskFaulty,
 		}
 		l.output.Frames = l.peers.AppendFrames(l.output.Frames, p, info, holdsData)

@@ -66,6 +66,8 @@ type Config struct {
 	SealsEveryWrite bool
 	// TakeApplyTimes, unless nil, describes the runs of the state machines since its previous call. It must not block.
 	TakeApplyTimes func() health.ApplyTimes
+	// TakeCPUUsage, unless nil, describes the work of the process since its previous call. It must not block.
+	TakeCPUUsage func() health.CPUUsage
 	// GroupsPerTick is the group count for which a round of heartbeats takes one more tick. Zero selects the default.
 	GroupsPerTick int
 }

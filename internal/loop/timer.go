@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/leadership"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 )
 
@@ -34,6 +35,9 @@ func (l *Loop) GetDeadline() time.Duration {
 	deadline := min(t.tickAt, t.exchangeAt, l.getHousekeepingDeadline())
 	if len(l.environment.FlushDue) > 0 || l.hasWindowWork() {
 		return l.environment.Now
+	}
+	if l.priority.IsPossiblyLate() {
+		deadline = min(deadline, l.environment.Now+leadership.WaitProbeInterval)
 	}
 	if l.peers.IsVerifying() {
 		return deadline

@@ -37,7 +37,7 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 		e.SetPeerDiskFull(link, info.DiskFull)
 	}
 	if info.Service.IsPresent {
-		p.Health.Service = info.Service
+		p.Health.Service, link.WithheldPermille = info.Service, info.Service.WithheldPermille
 	}
 	if info.Heartbeat {
 		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))

@@ -14,12 +14,14 @@ import (
 // that has not finished.
 type operation struct {
 	request *request.Request
-	// index is the least index of the snapshot.
+	// index is the least index of the snapshot, or the read index by which the target of a transfer must be a voter.
 	index uint64
-	// lastSequence is that of the last attempt before the call. Only a later redundancy check answers it.
+	// lastSequence is that of the last attempt before the call. Only a later redundancy check or read answers it.
 	lastSequence uint64
 	// requestedTerm is the term whose leader was last asked for the transfer or the check. Housekeeping clears it.
 	requestedTerm uint64
+	// isTargetUnknown says that a transfer has not begun, because its target is no voter of this replica's membership.
+	isTargetUnknown bool
 	// isDeferred says that a transfer has not begun, because its target has been ineligible since the call.
 	isDeferred bool
 	// hasSeenOtherLeader says that a transfer has asked a leader other than its target, whose handover pins the target.
@@ -30,13 +32,14 @@ type operation struct {
 
 func (t *Tracker) addOperation(call *request.Request) {
 	voters := t.raft.GetMembership().Voters
-	isTarget := func(voter wire.Member) bool { return voter.Host == wire.HostID(call.Argument) }
 	isOtherVoter := func(voter wire.Member) bool { return voter.Host != t.host.Environment.Host }
 	switch {
 	case call.Kind == request.KindStepDown && !slices.ContainsFunc(voters, isOtherVoter):
 		call.Abort(fmt.Errorf("%w: group %d has no other voter", request.ErrInvalidChange, t.id))
-	case call.Kind == request.KindTransfer && len(voters) > 0 && !slices.ContainsFunc(voters, isTarget):
-		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, t.id))
+	case call.Kind == request.KindTransfer && t.raft.IsRemoved():
+		call.Abort(request.ErrRemoved)
+	case call.Kind == request.KindTransfer && !t.mayBeVoter(wire.HostID(call.Argument)):
+		t.operations.Push(operation{request: call, isTargetUnknown: true, isDeferred: true, lastSequence: t.host.attemptCount})
 	case call.Kind == request.KindTransfer && t.raft.IsIneligibleSuccessor(wire.HostID(call.Argument)):
 		t.supersedeTransfers(call)
 		t.operations.Push(operation{request: call, isDeferred: true})
@@ -47,9 +50,39 @@ func (t *Tracker) addOperation(call *request.Request) {
 	}
 }
 
+func (t *Tracker) mayBeVoter(host wire.HostID) bool {
+	voters := t.raft.GetMembership().Voters
+	return len(voters) == 0 || slices.ContainsFunc(voters, func(voter wire.Member) bool { return voter.Host == host })
+}
+
+// checkUnknownTarget refuses the transfer o only if its target is no voter after a read barrier, because the replica may lag.
+func (t *Tracker) checkUnknownTarget(o *operation) {
+	call := o.request
+	if o.index == 0 && t.reads.confirmedSequence > o.lastSequence {
+		o.index = t.reads.confirmedIndex
+	}
+	switch term := t.raft.GetTerm(); {
+	case t.mayBeVoter(wire.HostID(call.Argument)):
+		o.isTargetUnknown, o.requestedTerm = false, 0
+		t.supersedeTransfers(call)
+	case o.index != 0 && t.raft.GetCommit() >= o.index:
+		call.Abort(fmt.Errorf("%w: host %d is not a voter of group %d", request.ErrInvalidChange, call.Argument, t.id))
+	case o.index != 0 || t.raft.GetLeader() == 0 || o.requestedTerm == term:
+	case t.isAwaitingPin():
+		o.requestedTerm = term
+		t.raft.RequestReadAndPin(t.newAttemptID()) // its answer may replace that of the other operation's request
+	default:
+		o.requestedTerm = term
+		t.raft.RequestRead(t.newAttemptID())
+	}
+}
+
 // supersedeTransfers ends the earlier transfers to another host than that of call, whose retries would undo it.
 func (t *Tracker) supersedeTransfers(call *request.Request) {
 	for _, earlier := range t.operations.GetItems() {
+		if earlier.request == call {
+			return
+		}
 		if call.Kind == request.KindTransfer && earlier.request.Kind == call.Kind &&
 			earlier.request.Argument != call.Argument {
 			earlier.request.Abort(fmt.Errorf("a later call transfers the leadership to host %d", call.Argument))
@@ -58,7 +91,12 @@ func (t *Tracker) supersedeTransfers(call *request.Request) {
 }
 
 func (t *Tracker) advanceOperations() {
-	if t.operations.GetLength() > 0 {
+	if operations := t.operations.GetItems(); len(operations) > 0 {
+		for i := range operations {
+			if o := &operations[i]; o.isTargetUnknown && !o.request.IsDone() {
+				t.checkUnknownTarget(o)
+			}
+		}
 		t.operations.Filter(func(o *operation) bool { return !o.request.IsDone() && t.advanceOperation(o) })
 	}
 }
@@ -78,7 +116,7 @@ func (t *Tracker) advanceOperation(o *operation) bool {
 			return true
 		}
 	case request.KindTransfer:
-		if o.isDeferred && !t.beginDeferredTransfer(o) {
+		if o.isTargetUnknown || o.isDeferred && !t.beginDeferredTransfer(o) {
 			return !call.IsDone()
 		}
 		if t.advanceTransfer(o) {
@@ -128,8 +166,8 @@ func (t *Tracker) beginDeferredTransfer(o *operation) bool {
 	return !o.isDeferred
 }
 
-// advanceTransfer reports whether o has yet to finish. If the target leads already, only an answer shows that it has
-// received the request.
+// advanceTransfer reports whether o has yet to finish. If the target leads already, only the answer to a read shows that
+// it has not been deposed, and has received the request.
 func (t *Tracker) advanceTransfer(o *operation) bool {
 	target, leader, term := wire.HostID(o.request.Argument), t.raft.GetLeader(), t.raft.GetTerm()
 	if leader == 0 {
@@ -145,11 +183,11 @@ func (t *Tracker) advanceTransfer(o *operation) bool {
 	o.hasSeenOtherLeader = o.hasSeenOtherLeader || leader != target
 	isDue := o.requestedTerm != term
 	o.requestedTerm = term
-	if o.hasSeenOtherLeader || t.raft.IsLeader() {
+	if o.hasSeenOtherLeader {
 		if isDue {
 			t.raft.RequestTransfer(target)
 		}
-		return leader != target
+		return leader != target || t.raft.IsPinDelayed()
 	}
 	if isDue {
 		id := t.newAttemptID()

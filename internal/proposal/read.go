@@ -15,8 +15,8 @@ type reads struct {
 	// sequenceAtHousekeeping is the last attempt sequence at the previous housekeeping. A request up to it that is
 	// still unanswered is presumed lost.
 	sequenceAtHousekeeping uint64
-	// confirmedSequence is that of the latest request that was answered.
-	confirmedSequence uint64
+	// confirmedSequence is that of the latest request that was answered, and confirmedIndex its read index.
+	confirmedSequence, confirmedIndex uint64
 }
 
 // unconfirmedRead waits for a read index. The answer to any request that was sent after the read arrived serves it.
@@ -62,7 +62,9 @@ func (t *Tracker) confirmReads(isStatePartial bool) {
 	if response.ID.Boot != t.host.Environment.Boot {
 		return
 	}
-	t.reads.confirmedSequence = max(t.reads.confirmedSequence, response.ID.Sequence)
+	if response.ID.Sequence > t.reads.confirmedSequence {
+		t.reads.confirmedSequence, t.reads.confirmedIndex = response.ID.Sequence, response.Index
+	}
 	items := t.reads.unconfirmed.GetItems()
 	count := 0
 	for ; count < len(items) && items[count].sequence != 0 && items[count].sequence <= response.ID.Sequence; count++ {

@@ -93,6 +93,7 @@ func (t *Tracker) abortAfterRemoval() {
 	}
 	t.proposals.filterWaiting(abort)
 	t.reads.unconfirmed.Filter(func(item *unconfirmedRead) bool { return abort(item.request) })
+	t.operations.Filter(func(o *operation) bool { return o.request.Kind != request.KindTransfer || abort(o.request) })
 	t.reads.waiters.Filter(func(item *readWaiter) bool {
 		return item.request.Kind != request.KindRead || item.index <= t.raft.GetCommit() || abort(item.request)
 	})

@@ -14,6 +14,8 @@ type Hint struct {
 	Hosts []wire.HostID
 	// PreferredLeaders lists the voters in the zones that an operator has chosen for the leader.
 	PreferredLeaders []wire.HostID
+	// LeaderZones identifies the request that has chosen those zones.
+	LeaderZones wire.CatalogStamp
 	// Exists says that the group has been created, and IsDestroyed that it has been destroyed.
 	Exists, IsDestroyed bool
 	// IsSuperseded says that the id belongs to a group with another lineage.
@@ -28,10 +30,12 @@ type Hint struct {
 
 // discovery is what a replica without a leader has found out about its group.
 type discovery struct {
-	hint       Hint
-	emptyHosts []wire.HostID // the hosts of hint whose last answer was that they have no entries
-	foundGroup bool          // a message has come from a replica that has a log
-	wasMember  bool          // a message was addressed to an earlier replica of this host
+	hint Hint
+	// leaderZones is the newest Hint.LeaderZones of this host, or of one that has requested or made a transfer.
+	leaderZones wire.CatalogStamp
+	emptyHosts  []wire.HostID // the hosts of hint whose last answer was that they have no entries
+	foundGroup  bool          // a message has come from a replica that has a log
+	wasMember   bool          // a message was addressed to an earlier replica of this host
 }
 
 var errSuperseded = errors.New("the catalog lists a different group with this id, which was recovered or created " +
@@ -46,7 +50,7 @@ var errHostLost = fmt.Errorf("this host was %w; it may have the only copy of its
 
 // SetHint replaces the hint of a running replica.
 func (r *Replica) SetHint(hint Hint) {
-	if r.leadership != nil && !slices.Equal(hint.PreferredLeaders, r.discovery.hint.PreferredLeaders) {
+	if r.recordLeaderZones(hint.LeaderZones) && r.leadership != nil {
 		r.leadership.pinned = false // the later request wins
 	}
 	r.discovery.hint = hint

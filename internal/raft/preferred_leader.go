@@ -13,6 +13,15 @@ func (r *Replica) isPreferredLeader(host wire.HostID) bool {
 	return slices.Contains(r.discovery.hint.PreferredLeaders, host)
 }
 
+// recordLeaderZones reports whether stamp is of a request for leader zones that no earlier hint or transfer has known.
+func (r *Replica) recordLeaderZones(stamp wire.CatalogStamp) (isNew bool) {
+	isNew = stamp.IsNewerThan(r.discovery.leaderZones)
+	if isNew {
+		r.discovery.leaderZones = stamp
+	}
+	return isNew
+}
+
 // YieldToPreferredLeader starts a transfer if the replica leads in place of a preferred leader that is healthy, and reports
 // whether it did.
 func (r *Replica) YieldToPreferredLeader() bool {
@@ -20,7 +29,7 @@ func (r *Replica) YieldToPreferredLeader() bool {
 		return false
 	}
 	successor := r.selectHealthySuccessor()
-	if successor == nil || !r.isPreferredLeader(successor.link.Host) || r.isLate(successor) {
+	if successor == nil || !r.isPreferredLeader(successor.link.Host) || r.isLate(successor) || r.isWithheldBy(successor) {
 		return false
 	}
 	r.transferTo(successor)

@@ -18,3 +18,15 @@ func TestPreferredLeaderCampaignsFirstUnlessItsPriorityIsLower(t *testing.T) {
 		}
 	}
 }
+
+func TestHostOnProbationCampaignsLateForTheGroupsThatItWithholds(t *testing.T) {
+	for group := range wire.GroupID(20) {
+		r := &Replica{group: group, environment: &Environment{Host: 1, WithheldPermille: 1000}}
+		if !r.isOutrankedBy(&Link{Host: 2}) || r.isOutrankedBy(&Link{Host: 2, Priority: wire.PriorityRecovering}) {
+			t.Errorf("in group %d, the host on probation does not rank between a normal and a recovering one", group)
+		}
+		if r.environment.WithheldPermille = 0; r.isOutrankedBy(&Link{Host: 2, WithheldPermille: 1000}) {
+			t.Errorf("in group %d, a host on probation outranks a normal one", group)
+		}
+	}
+}

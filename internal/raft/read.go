@@ -42,14 +42,17 @@ func (r *Replica) RequestRead(id wire.AttemptID) {
 	}
 }
 
-// RequestReadAndPin is RequestRead on a follower, with a request to pin the leader. Both are in one frame, so the
+// RequestReadAndPin is RequestRead with a request to pin the leader. A follower sends both in one frame, so the
 // answer to the read proves that the leader has received the other.
 func (r *Replica) RequestReadAndPin(id wire.AttemptID) {
-	link := r.following.leader
-	if len(link.Buffers[wire.LaneData]) > 0 {
-		r.environment.closeFrame(link, wire.LaneData, nil)
+	if link := r.following.leader; r.leadership != nil {
+		r.RequestTransfer(r.environment.Host)
+	} else {
+		if len(link.Buffers[wire.LaneData]) > 0 {
+			r.environment.closeFrame(link, wire.LaneData, nil)
+		}
+		SendToLeader(r, wire.LaneData, wire.TransferRequest{Target: link.Host, LeaderZones: r.discovery.leaderZones})
 	}
-	SendToLeader(r, wire.LaneData, wire.TransferRequest{Target: link.Host})
 	r.RequestRead(id)
 }
 
@@ -111,7 +114,7 @@ func (r *Replica) getAnsweredRound(voter wire.Member) uint64 {
 func (r *Replica) flushReads() {
 	l := r.leadership
 	q := &l.reads
-	if len(q.pending) == 0 || l.isDestroying {
+	if len(q.pending) == 0 || l.isDestroying || l.transfer.delaysPin {
 		return
 	}
 	if q.pending[len(q.pending)-1].round > q.round {

@@ -136,6 +136,6 @@ func (r *Replica) stepLeader(f *follower, kind wire.MessageKind, body *wire.Deco
 			r.startRedundancyCheck(f, m.ID)
 		})
 	case wire.KindTransferRequest:
-		wire.Dispatch(body, wire.DecodeTransferRequest, func(m wire.TransferRequest) { r.RequestTransfer(m.Target) })
+		wire.Dispatch(body, wire.DecodeTransferRequest, r.handleTransferRequest)
 	}
 }

@@ -125,6 +125,9 @@ func (r *Replica) isOutrankedBy(link *Link) bool {
 	if link.Priority != r.environment.Priority {
 		return link.Priority > r.environment.Priority
 	}
+	if isWithheld := r.isWithheld(link.WithheldPermille); isWithheld != r.isWithheld(r.environment.WithheldPermille) {
+		return !isWithheld
+	}
 	if isPreferred := r.isPreferredLeader(link.Host); isPreferred != r.isPreferredLeader(r.environment.Host) {
 		return isPreferred
 	}

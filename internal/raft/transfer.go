@@ -16,8 +16,11 @@ type transfer struct {
 	target      wire.HostID   // zero selects the best follower
 	pinned      bool
 	timeoutSent bool
-	isHolding   bool   // no proposal is admitted
-	readRound   uint64 // one more than the last round of the reads that precede the transfer, or zero
+	isHolding   bool // no proposal is admitted
+	// delaysPin says that a caller has chosen this leader after TimeoutNow had left. No read is answered until the
+	// outcome is known, because that would confirm the pin.
+	delaysPin bool
+	readRound uint64 // one more than the last round of the reads that precede the transfer, or zero
 }
 
 // StepDown starts a transfer to the best follower, if the replica leads and has no transfer in progress.
@@ -28,17 +31,32 @@ func (r *Replica) RequestTransfer(target wire.HostID) {
 	switch {
 	case r.leadership != nil && r.environment.Host == target:
 		r.leadership.pinned = true
+		if t := &r.leadership.transfer; t.timeoutSent {
+			t.delaysPin = true
+		} else if t.target != 0 {
+			*t = transfer{} // the later request wins
+		}
 	case r.leadership != nil:
 		t := &r.leadership.transfer
 		f := r.leadership.findFollower(target)
-		if t.target != target && !t.timeoutSent && f != nil && r.mayBecomeEligible(f) {
+		if t.target == target {
+			t.pinned = true
+		} else if !t.timeoutSent && f != nil && r.mayBecomeEligible(f) {
 			*t = transfer{} // the later request wins
 		}
 		r.startTransfer(target, true)
 	case r.following.leader != nil:
-		SendToLeader(r, wire.LaneControl, wire.TransferRequest{Target: target})
+		SendToLeader(r, wire.LaneControl, wire.TransferRequest{Target: target, LeaderZones: r.discovery.leaderZones})
 	}
 }
+
+func (r *Replica) handleTransferRequest(m wire.TransferRequest) {
+	r.recordLeaderZones(m.LeaderZones)
+	r.RequestTransfer(m.Target)
+}
+
+// IsPinDelayed reports whether the replica leads, but had told a successor to campaign before a caller chose it.
+func (r *Replica) IsPinDelayed() bool { return r.leadership != nil && r.leadership.transfer.delaysPin }
 
 // IsIneligibleSuccessor reports whether host does not lead the group, and is known to refuse a transfer because of its priority.
 func (r *Replica) IsIneligibleSuccessor(host wire.HostID) bool {
@@ -89,12 +107,20 @@ func (r *Replica) YieldToBetterHost() {
 	case r.environment.TicksPerRound > 1 && r.weight <= maxIdleWeight:
 		// No call gains from the move of thousands of idle groups, which would make the next host slow.
 	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
-		successor := r.selectSuccessor()
+		successor := r.selectSuccessorAmong(func(f *follower) bool { return r.isCaughtUp(f) && !r.isWithheldBy(f) })
 		if successor != nil && successor.link.Priority > wire.PrioritySlow && !r.awaitsBetterSuccessor(successor) {
 			r.transferTo(successor)
 		}
 	}
 }
+
+// isWithheld reports whether the group is not among those that a host with withheldPermille takes yet. That limits the
+// choices of a leader which do not compare loads.
+func (r *Replica) isWithheld(withheldPermille uint64) bool {
+	return mixBits(uint64(r.group))%1000 < withheldPermille
+}
+
+func (r *Replica) isWithheldBy(f *follower) bool { return r.isWithheld(f.link.WithheldPermille) }
 
 // awaitsBetterSuccessor reports whether the term is so young that a follower on a better host may only not have answered
 // its first entry yet. The first answer would otherwise choose the successor.
@@ -261,7 +287,7 @@ func (r *Replica) sendTimeoutNow(target *follower) {
 	t.deadline = e.Now + transferTimeout.ToDuration(e.ElectionTimeout)
 	r.sealStream()
 	SendTo(r, target.link, target.replica, target.getLane(), wire.TimeoutNow{
-		Last: r.getLastPosition(), Pinned: t.pinned,
+		Last: r.getLastPosition(), Pinned: t.pinned, LeaderZones: r.discovery.leaderZones,
 	})
 	e.Await(target.link)
 }

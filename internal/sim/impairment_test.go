@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/leadership"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -105,14 +107,105 @@ func TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack(t *testing.T) {
 	})
 }
 
+func (s *script) expectNoVerdictUnderEqualFaults(startFault func(*script, wire.HostID, time.Duration)) {
+	for id := range wire.HostID(5) {
+		startFault(s, id+1, 20*time.Second)
+	}
+	s.requireAlways(20*time.Second, "no host is slow", func() bool {
+		return !slices.ContainsFunc([]wire.HostID{1, 2, 3, 4, 5}, func(id wire.HostID) bool { return s.getImpairment(id) != "" })
+	})
+}
+
 func TestEquallySlowHostsAreNotImpaired(t *testing.T) {
 	runVariants(t, getBusySettings(), 3, mildFaults, func(s *script, startFault func(*script, wire.HostID, time.Duration)) {
 		s.startClients()
-		for id := range wire.HostID(5) {
-			startFault(s, id+1, 20*time.Second)
+		s.expectNoVerdictUnderEqualFaults(startFault)
+	})
+}
+
+// With about 20 calls a second, many pauses delay no frame and no tick. The first one that does comes at a random time.
+func TestSlowHostWithFewCallsHandsOverPromptly(t *testing.T) {
+	const seedCount, maxMeanDelay = 20, 1600 * time.Millisecond
+	var totalDelay time.Duration
+	settings := getBalancedSettings(15)
+	settings.callInterval = 100 * time.Millisecond
+	runScript(t, settings, seedCount, func(s *script) {
+		s.startClients()
+		s.waitUntil(10*electionTimeout, "host 2 leads", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+		s.imposeCPUQuota(2, 20*time.Second)
+		startedAt := s.now
+		s.waitUntil(5*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		totalDelay += s.now - startedAt
+	})
+	if meanDelay := totalDelay / seedCount; meanDelay > maxMeanDelay {
+		t.Errorf("the mean delay of the handovers is %v, expected at most %v", meanDelay, maxMeanDelay)
+	}
+}
+
+func TestSlowLeaderOfTheOnlyGroupHandsOver(t *testing.T) {
+	settings := getBalancedSettings(1)
+	settings.callInterval = 4 * time.Millisecond
+	runFromStart(t, settings, 3, func(s *script) {
+		s.waitForConvergence()
+		s.startProposals(new([]*call), func(*host) bool { return true })
+		s.runFor(3 * electionTimeout)
+		leader := s.findLeader(s.group).getHostID()
+		s.imposeCPUQuota(leader, 5*time.Second)
+		s.waitUntil(2*time.Second, "the handover", func() bool { return s.getStats(leader).Leaders.Load() == 0 })
+	})
+}
+
+func TestHostThatHasRelapsedGetsItsGroupsByDegrees(t *testing.T) {
+	variants := map[string]bool{"balanced": false, "preferred": true}
+	runVariants(t, getBalancedSettings(60), 1, variants, func(s *script, isPreferred bool) {
+		s.startClients()
+		leaderCount, share := &s.getStats(2).Leaders, int64(12)
+		for range 3 {
+			s.delayDisk(s.getHost(2), 3*electionTimeout)
+			s.waitUntil(3*electionTimeout, "the handovers", func() bool { return leaderCount.Load() == 0 })
+			if isPreferred {
+				share = 60
+				s.preferLeader(2)
+			}
+			s.waitUntil(20*electionTimeout, "the first leader", func() bool { return leaderCount.Load() > 0 })
 		}
-		s.requireAlways(20*time.Second, "no host is slow", func() bool {
-			return !slices.ContainsFunc([]wire.HostID{1, 2, 3, 4, 5}, func(id wire.HostID) bool { return s.getImpairment(id) != "" })
-		})
+		s.requireAlways(electionTimeout, "host 2 has at most half of its share", func() bool { return leaderCount.Load() <= share/2 })
+		s.waitUntil(15*electionTimeout, "the full share", func() bool { return leaderCount.Load() >= share-2 })
+	})
+}
+
+// Host 2 has a higher priority than host 3, which keeps restarting, and leads less. But it has just been slow.
+func TestSlowHostHandsFewGroupsToOneOnProbation(t *testing.T) {
+	settings := getManyGroupsSettings(3, 30)
+	settings.disableBalancing = false
+	runScript(t, settings, 2, func(s *script) {
+		s.startClients()
+		s.runFor(5 * electionTimeout)
+		s.imposeCPUQuota(2, 3*time.Second)
+		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		s.getHost(3).process.PostEvent(loop.SetRestarting{IsRestarting: true})
+		s.waitUntil(10*time.Second, "the end of the verdict", func() bool { return s.getImpairment(2) == "" })
+		s.delayDisk(s.getHost(1), 3*time.Second)
+		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(1).Leaders.Load() <= 1 }) // one is pinned
+		s.require(s.getStats(2).Leaders.Load() < 10, "host 2 leads %d groups", s.getStats(2).Leaders.Load())
+	})
+}
+
+// preferLeader tells every replica that host id is the only one in the leader zones of its group.
+func (s *script) preferLeader(id wire.HostID) {
+	for _, h := range s.hosts {
+		for _, g := range s.groups {
+			h.process.PostEvent(loop.SetHint{Group: h.getReplica(g).handle, Hint: raft.Hint{PreferredLeaders: []wire.HostID{id}}})
+		}
+	}
+}
+
+// A host that has been late measures its wait more often than its peers.
+func TestEquallySlowHostsWithFewCallsAreNotImpaired(t *testing.T) {
+	settings := getBalancedSettings(15)
+	settings.callInterval = 100 * time.Millisecond
+	runScript(t, settings, 8, func(s *script) {
+		s.startClients()
+		s.expectNoVerdictUnderEqualFaults((*script).imposeCPUQuota)
 	})
 }

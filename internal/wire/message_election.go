@@ -56,6 +56,8 @@ func DecodeVoteResponse(d *Decoder) VoteResponse {
 type TimeoutNow struct {
 	Last   Position
 	Pinned bool // a caller chose this leader, so balancing leaves it alone
+	// LeaderZones is that of the TransferRequest, or a newer one that the sender knows.
+	LeaderZones CatalogStamp
 }
 
 // Kind implements Body.
@@ -63,29 +65,41 @@ func (TimeoutNow) Kind() MessageKind { return KindTimeoutNow }
 
 // AppendTo implements Body.
 func (m TimeoutNow) AppendTo(buffer []byte) []byte {
-	buffer = m.Last.AppendTo(buffer)
-	return AppendBool(buffer, m.Pinned)
+	fields := NewFieldEncoder(AppendBool(m.Last.AppendTo(buffer), m.Pinned))
+	m.LeaderZones.visitFields(&fields)
+	return fields.FinishList()
 }
 
 // DecodeTimeoutNow reads the body of a KindTimeoutNow message.
 func DecodeTimeoutNow(d *Decoder) TimeoutNow {
-	return TimeoutNow{Last: DecodePosition(d), Pinned: d.ReadBool()}
+	m := TimeoutNow{Last: DecodePosition(d), Pinned: d.ReadBool()}
+	d.ReadFields(m.LeaderZones.visitFields)
+	return m
 }
 
 // TransferRequest asks the leader to transfer leadership.
 type TransferRequest struct {
 	Target HostID
+	// LeaderZones identifies the latest change of the group's leader zones that the sender knows, which the transfer
+	// overrides. It is zero without one, and so before protocol version 6 is finalized.
+	LeaderZones CatalogStamp
 }
 
 // Kind implements Body.
 func (TransferRequest) Kind() MessageKind { return KindTransferRequest }
 
 // AppendTo implements Body.
-func (m TransferRequest) AppendTo(buffer []byte) []byte { return AppendUvarint(buffer, m.Target) }
+func (m TransferRequest) AppendTo(buffer []byte) []byte {
+	fields := NewFieldEncoder(AppendUvarint(buffer, m.Target))
+	m.LeaderZones.visitFields(&fields)
+	return fields.FinishList()
+}
 
 // DecodeTransferRequest reads the body of a KindTransferRequest message.
 func DecodeTransferRequest(d *Decoder) TransferRequest {
-	return TransferRequest{Target: HostID(d.ReadUvarint())}
+	m := TransferRequest{Target: HostID(d.ReadUvarint())}
+	d.ReadFields(m.LeaderZones.visitFields)
+	return m
 }
 
 // Resignation says that the sender no longer leads the envelope's term.

@@ -80,11 +80,18 @@ func (info *FrameInfo) visitFields(c *FieldCodec) {
 	c.VisitBool(Ignorable(1), &info.Service.IsPresent)
 	VisitUvarint(c, Ignorable(2), &info.Service.FrameWait)
 	VisitUvarint(c, Ignorable(3), &info.Service.HighApplyTime)
+	VisitUvarint(c, Ignorable(4), &info.Service.WithheldPermille)
 }
 
 // The tagged fields of a message end its body.
 func (m *CatalogMessage) visitFields(c *FieldCodec) {
 	visitNoFields(c)
+}
+
+// A stamp is all the tagged fields of a TimeoutNow or a TransferRequest.
+func (s *CatalogStamp) visitFields(c *FieldCodec) {
+	VisitUvarint(c, Ignorable(1), &s.Lineage)
+	VisitUvarint(c, Ignorable(2), &s.Epoch)
 }
 
 func (m *MemberQueryResponse) visitFields(c *FieldCodec) {

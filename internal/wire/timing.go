@@ -36,7 +36,7 @@ const (
 // HostReport is what a host tells its peers for the choice of leaders.
 type HostReport struct {
 	Priority Priority
-	// Load is the total weight of the groups that the host leads.
+	// Load is the total weight of the groups that the host leads. A host that was slow adds an offset, so that it gets fewer.
 	Load int
 	// RoundTrip is the host's mean round trip to a majority, and WriteTime the mean duration of its log writes.
 	RoundTrip, WriteTime time.Duration
@@ -54,6 +54,8 @@ type ServiceReport struct {
 	FrameWait uint64
 	// HighApplyTime is the time for one entry that nine in ten of its active state machines stay below.
 	HighApplyTime uint64
+	// WithheldPermille is the part of the groups that a host which was slow does not take yet.
+	WithheldPermille uint64
 }
 
 func (r *HostReport) appendTo(buffer []byte) []byte {

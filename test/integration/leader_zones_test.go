@@ -99,6 +99,41 @@ func TestLeadersReachTheOtherLeaderZoneAfterAPartition(t *testing.T) {
 	})
 }
 
+// Balancing repairs an election that ignores the zones, so this test counts before a leader is old enough to yield. A
+// voter outside the zones can win if it notices the failure first. Without the preference it wins half of the elections.
+func TestMostElectionsAfterAPartitionFollowTheLeaderZones(t *testing.T) {
+	runManagedCluster(t, 3, func(c *directoryCluster) {
+		const roundCount = 12
+		c.setLeaderZones(3, "zone-1", "zone-2")
+		var electionCount, outsideCount int
+		for range roundCount {
+			c.waitWithin(2*time.Minute, "hosts 1 and 2 share the groups", func() bool {
+				return c.countLeaderships(1) == managedGroupCount/2 && c.countLeaderships(2) == managedGroupCount/2
+			})
+			c.partitionHosts([]hostID{1}, []hostID{2, 3})
+			c.waitWithin(2*electionTimeout, "the elections", func() bool { return c.countLeaderships(2, 3) == managedGroupCount })
+			electionCount += managedGroupCount / 2
+			outsideCount += c.countLeaderships(3)
+			c.network.HealAll()
+			time.Sleep(electionTimeout)
+		}
+		expectTrue(c.T, outsideCount <= electionCount/4, "host 3 has won %d of %d elections", outsideCount, electionCount)
+	})
+}
+
+func TestTransferOutlastsANewVoterInTheLeaderZones(t *testing.T) {
+	runManagedCluster(t, 3, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].SetLeaderZones(c.newContext(), 1, []string{"zone-2"}))
+		c.checkError(c.getGroup(1, 1).TransferLeadership(c.newContext(), 3))
+		c.startHosts(5)
+		c.checkError(c.hosts[5].WaitReady(c.newContext()))
+		c.checkError(c.getGroup(3, 1).AddMember(c.newContext(), 5))
+		time.Sleep(leaderReturnBound)
+		expectTrue(c.T, slices.Contains(c.describeCluster(1).Groups[0].Voters, 5), "host 5 is no voter of group 1")
+		expectEqual(c.T, "the leader of group 1", c.getGroup(3, 1).Status().Leader, 3)
+	})
+}
+
 func TestLaterOfTransferAndLeaderZonesWins(t *testing.T) {
 	runManagedCluster(t, 3, func(c *directoryCluster) {
 		c.checkError(c.getGroup(3, 1).TransferLeadership(c.newContext(), 3))

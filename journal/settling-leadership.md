@@ -1,0 +1,56 @@
+# Leadership that settles
+
+## Problem
+
+Five tests decide that a host is slow, and all their measurements depend on what it leads. A starved host without groups looks healthy, and a
+good one with a computing job looks slow. The one exemption, for twice the median peer's load, hid a slow leader of a hot group. It also
+exempted every leader once two of five hosts led nothing, which was by accident the only brake on a cascade.
+
+## Decision
+
+No test was added. The exemption was deleted, and so was the rule that only a verdict on the wait is followed by the residual test.
+
+| Question | Option | Result |
+|---|---|---|
+| How a host returns | Permanent verdicts | Rejected. A host that was slow once never leads again |
+| | A measure that is independent of the groups | Not found. Under jitter, the starved host waits 3 to 4 ms without groups, and its loaded peers 3 to 5 ms. It lacks only headroom |
+| | The idle time of its cores | Not built. It does not show a quota, and is zero for all hosts on a busy machine |
+| | **An offset on the load that it reports, which falls to zero** | Chosen. The balancer of 0.5.0 obeys it unchanged. In one trace the host settled at 15 groups of 300, with a wait of about 5 ms |
+| Whether a wait follows the work | Exempt a high load | Deleted |
+| | A mark on each leadership that came from a slow host | Not built. After one episode every host has such marks |
+| | **The first handover is a trial; the successor is exempt while its work has doubled and its wait is like its predecessor's** | Chosen |
+| A job's CPU time | A trial alone | Rejected on paper: 120 elections for each run, and a job that first waits would be cancelled every time |
+| | Find out which goroutines run | Not built. That needs a dump of all stacks |
+| | **The process's CPU time: saturation beside a running job is load for 10 s** | Chosen |
+
+## Wrong guesses
+
+- **The exemption only hides slow hosts.** Without it, pauses of two hosts left 150 groups on each of two others. Those were overloaded, called
+  themselves slow, and handed all 300 groups to one host, and then to the starved one. Calls took up to 11 s. A busy host now keeps its groups
+  while only a minority could take them.
+- **A successor that inherits a wait should keep its work.** That is the likely reason why one host then kept 300 groups for 10 s. Work that
+  consists of many groups is no longer exempt.
+- **A probation as long as the penalty.** A recovered host missed the existing bound of 6 s for its return. At half that length,
+  relapses no longer tripled the delay of its return, which another test requires. It is 1.5 s shorter than the penalty.
+- **A probation of fixed length is enough.** The peers' waits rose for a few seconds, and the starved host got 41 groups in that time. The
+  probation now grows with the time for which a residual wait has kept the host out. With a second for each second, it still got 12 groups a
+  second, and failed one run of five on a disturbed machine. The factor is 3.
+- **The offset limits every return.** A slow host hands over whatever the loads, and gave the starved host 171 groups on an overloaded machine.
+  A preferred zone and an election ignore loads too. Heartbeat frames now carry the share that a host withholds. 0.5.0 ignores it.
+
+## Results
+
+Five one-core hosts with 300 groups at 12,000 proposals a second, unless stated, on a machine whose other work often took a part of those cores.
+Times are in ms.
+
+| Case | 0.5.0, one run | Now |
+|---|---|---|
+| A job computes for 3 s: elections in 50 s; cancelled runs | 655; 8 | 2; 0 |
+| The leader of a hot group loses a third of its time: p99 from 6 s later | 46, and no handover | 10, 23 |
+| A starved host, and pauses of two others: the groups that it wins; the longest call | 145; 2,144 | 27; 367 |
+| A starved host, and jitter on the others: the same | 111; 2,902 | 60; 425 |
+
+## Not solved
+
+- If the hosts together lack the CPU time for the load, each still becomes slow in turn.
+- A host whose limit shows only under load is tried again, at growing intervals of up to about a minute and a half.
