@@ -105,7 +105,9 @@ func SplitFrame(frame []byte) (FrameInfo, []byte, error) {
 	}
 	d := NewDecoder(frame[start:end])
 	info.Boot = BootID(d.ReadFixed64())
-	d.ReadFields(info.visitFields)
+	if d.ReadFields(info.visitFields); !info.RequiresProtocol6 {
+		info.Service = ServiceReport{} // FinishFrame gives such a trailer no fields
+	}
 	info.Sequence, info.Incarnation, info.Catalog = d.ReadUvarint(), d.ReadUvarint(), decodeCatalogStamp(&d)
 	info.Watermark, info.Echo = DecodeWatermark(&d), DecodeWatermark(&d)
 	info.AppVersion, info.RoundSteps = d.ReadUvarint(), d.ReadUvarint()
