@@ -142,7 +142,7 @@ func (r *recovery) replayLog() (sealed progressMarker, err error) {
 		err = r.replaySegments(&sealed)
 	}
 	last := r.lastFrame.getMarker()
-	r.isLastFrameDurable = last == stored || last == r.listing.getOldestMarker()
+	r.isLastFrameDurable = last.frameNumber > 0 && (last == stored || last == r.listing.getOldestMarker())
 	return sealed, err
 }
 

@@ -14,7 +14,7 @@ A host of 0.5.0 still counts four of five. Until protocol 7 is finalized, a new 
 origins in groups of more than three voters. What remains is a group whose leader and at least one more voter run 0.5.0 without `SealEveryWrite`:
 that leader decides alone, and its followers take a request for seals only from it.
 
-**Cost.** None for up to three voters. With more, one slow or absent voter makes the others seal every write. The design's entry has the figures.
+**Cost.** With up to three voters, only that the least wait for a late voter is 2 ms instead of 1. With more, one slow or absent voter makes the others seal every write. The design's entry has the figures.
 An origin in a group of four or six voters commits early only with sealed acknowledgements.
 
 **Tests.** `TestEntrySurvivesTheLostTailsOfAMinority`, for three to seven voters; `TestHostGivesProtocol6NoUnsealedWriteAndNoOrigin`;

@@ -48,7 +48,7 @@ func TestQuarantinedFilesDoNotKeepAHostFull(t *testing.T) {
 			t.Fatal("host 3 is full before the damage")
 		}
 		c.StopHost(3)
-		c.flipBit(3, payload)
+		c.damageRecord(3, payload)
 		c.StartHost(3)
 		c.waitForVoters(1, 2, 3)
 		time.Sleep(10 * time.Second)

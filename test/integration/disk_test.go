@@ -140,6 +140,13 @@ func (c *fixture) flipBit(host hostID, content []byte) {
 	c.t.Fatalf("the log of host %d does not contain %q", host, content)
 }
 
+// damageRecord is flipBit for a stopped host, which also loses the copies from which its start could repair the record.
+func (c *fixture) damageRecord(host hostID, content []byte) {
+	c.t.Helper()
+	c.flipBit(host, content)
+	requireNoError(c.t, c.GetDisk(host).Remove("/data/frame-copies"))
+}
+
 // expectNoMajorityWithoutLeader starts host 2, which has lost entries that only it and host 1 had, next to host 3, which
 // has never seen them. The two must not commit or serve a read. With host 1 back, all three must vote again.
 func (c *fixture) expectNoMajorityWithoutLeader() {
@@ -179,10 +186,7 @@ func TestF28DamagedLogDoesNotVote(t *testing.T) {
 			time.Sleep(5 * electionTimeout)
 			c.CrashHost(2)
 			c.CrashHost(1)
-			c.flipBit(2, payload)
-			if laterCount == 0 { // its copy would repair the record
-				requireNoError(c.t, c.GetDisk(2).Remove("/data/frame-copies"))
-			}
+			c.damageRecord(2, payload)
 			c.expectNoMajorityWithoutLeader()
 			c.expectLog("level=WARN", "host=2", "damaged")
 		})
@@ -196,8 +200,7 @@ func TestF28DamageToTheLastBatchIsExposedByAPeer(t *testing.T) {
 		payload := newPayload(0)
 		c.Propose(1, payload)
 		c.CrashHost(2)
-		c.flipBit(2, payload)
-		requireNoError(c.t, c.GetDisk(2).Remove("/data/frame-copies"))
+		c.damageRecord(2, payload)
 		c.StartHost(2)
 		c.WaitUntil("host 2 has noticed", func() bool { return c.GetHost(2).Stats().IdentityResets > 0 })
 		c.StartHost(3)

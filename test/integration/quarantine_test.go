@@ -25,6 +25,7 @@ func (c *directoryCluster) damageFrameOf(host hostID, command string) {
 	frameOffset := int64(bytes.Index(content, []byte(command))) / blockBytes * blockBytes
 	c.checkError(disk.FlipBit(path, frameOffset*8))
 	c.checkError(disk.FlipBit(path, (frameOffset+blockBytes)*8))
+	c.checkError(disk.Remove(filepath.Join(c.getDataDir(host), "frame-copies")))
 }
 
 func (c *directoryCluster) countQuarantinedFiles(host hostID) int {
@@ -133,7 +134,7 @@ func TestFullHostDeletesItsQuarantineOnlyOnceTheOtherVotersHoldTheEntries(t *tes
 			c.commit(1, 256<<10)
 		}
 		c.StopHost(3)
-		c.flipBit(3, payload)
+		c.damageRecord(3, payload)
 		c.StartHost(3)
 		c.takeFreeSpace(3)
 		time.Sleep(time.Minute)

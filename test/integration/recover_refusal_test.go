@@ -142,19 +142,24 @@ func TestRecoveredCatalogServesOnceItsLossIsAccepted(t *testing.T) {
 	})
 }
 
-// damageCommand flips a bit in each stored copy of command on host 1.
-func (c *directoryCluster) damageCommand(command string) {
+// damageCommand flips a bit in each stored copy of command on host 1, or in the header of its frame, which is one block.
+func (c *directoryCluster) damageCommand(command string, isInHeader bool) {
+	const blockBytes = 4096
 	for path, content := range c.readFiles(c.getDataDir(1)) {
-		if strings.Contains(content, command) {
-			damaged := []byte(command)
-			damaged[0] ^= 1
-			c.checkError(os.WriteFile(path, bytes.ReplaceAll([]byte(content), []byte(command), damaged), 0o600))
+		if offset := strings.Index(content, command); offset >= 0 {
+			damaged := []byte(content)
+			for ; offset >= 0; offset = bytes.Index(damaged, []byte(command)) {
+				if damaged[offset] ^= 1; isInHeader {
+					damaged[offset-offset%blockBytes] ^= 1
+				}
+			}
+			c.checkError(os.WriteFile(path, damaged, 0o600))
 		}
 	}
 }
 
-// The damage is in entries of group 2, and keeps the start from joining the later entries of group 1 to the earlier ones.
-func TestRecoveryRefusesALogThatDamageHasShortened(t *testing.T) {
+// runWithDamageToGroup2 damages two consecutive frames of group 2 on host 1, which becomes the sole voter of group 1 before or after them.
+func runWithDamageToGroup2(t *testing.T, isInHeader bool, body func(*directoryCluster, termraft.RecoveryOptions)) {
 	type variant struct{ changesVoters, startsFirst bool }
 	runVariants(t, map[string]variant{
 		"two frames": {}, "two frames and a start": {startsFirst: true},
@@ -164,32 +169,47 @@ func TestRecoveryRefusesALogThatDamageHasShortened(t *testing.T) {
 			c.checkError(c.getGroup(1, 2).RemoveMember(c.newContext(), 2))
 			if !v.changesVoters {
 				c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 2))
-				time.Sleep(recoveryBound)
-				c.commitCommand(1, 2, "damaged command")
 			}
+			time.Sleep(recoveryBound)
+			c.commitCommand(1, 2, "damaged command")
 			c.commitCommand(1, 2, "damaged command")
 			if v.changesVoters {
 				c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 2))
 			}
 			c.commitCommand(1, 1, "acknowledged")
 			c.stopHosts(1, 2)
-			c.damageCommand("damaged command")
+			c.damageCommand("damaged command", isInHeader)
 			if v.startsFirst {
 				c.startHosts(1)
 				time.Sleep(recoveryBound)
 				c.stopHosts(1)
 			}
-			options := termraft.RecoveryOptions{LostHosts: []hostID{2}, AcceptLoss: []groupID{termraft.CatalogGroupID, 2}}
-			_, err := c.recoverWith(1, options)
-			expectMessage(c.T, err, "group 1", "only in damaged log files", "--accept-loss 1")
-			files := slices.Collect(maps.Values(c.readFiles(c.getDataDir(1))))
-			expectTrue(c.T, strings.Contains(strings.Join(files, ""), "acknowledged"), "no file has the last command of group 1")
-
-			options.AcceptLoss = []groupID{1}
-			_, err = c.recoverWith(1, options)
-			c.checkError(err)
-			c.startHosts(1)
-			c.waitForCommands(1, 1, "first")
+			body(c, termraft.RecoveryOptions{LostHosts: []hostID{2}, AcceptLoss: []groupID{termraft.CatalogGroupID, 2}})
 		})
+	})
+}
+
+func TestRecoveryKeepsALogBesideTheDamagedRecordsOfAnotherGroup(t *testing.T) {
+	runWithDamageToGroup2(t, false, func(c *directoryCluster, options termraft.RecoveryOptions) {
+		_, err := c.recoverWith(1, options)
+		c.checkError(err)
+		c.startHosts(1)
+		c.waitForCommands(1, 1, "first", "acknowledged")
+	})
+}
+
+// The damaged headers keep the start from joining the later entries of group 1 to the earlier ones.
+func TestRecoveryRefusesALogThatDamageHasShortened(t *testing.T) {
+	runWithDamageToGroup2(t, true, func(c *directoryCluster, options termraft.RecoveryOptions) {
+		_, err := c.recoverWith(1, options)
+		expectMessage(c.T, err, "group 1", "only in damaged log files", "--accept-loss 1")
+		files := slices.Collect(maps.Values(c.readFiles(c.getDataDir(1))))
+		expectTrue(c.T, strings.Contains(strings.Join(files, ""), "acknowledged"), "no file has the last command of group 1")
+
+		options.AcceptLoss = []groupID{1}
+		_, err = c.recoverWith(1, options)
+		c.checkError(err)
+		c.startHosts(1)
+		c.waitForCommands(1, 1, "first")
 	})
 }

@@ -1,0 +1,30 @@
+# Damage to the last frame and to its copy looks like a torn write (no fix is possible)
+
+**Found by** the design of [the copies](damage-that-resembles-a-torn-tail.md).
+
+**How it shows.** A host acknowledges a sealed write and loses power. Both the frame and its copy are then invalid, and the unsynced seal is gone. The host starts
+without the entry and keeps its vote. If the entry had a bare majority, the hosts that lack it can elect a leader.
+
+## Why no protocol can exclude it
+
+Take voters A, B and C, and let a host sync any number of records, in any order, before it acknowledges.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| C | Cut off | Cut off |
+| Leader A | Sends entry e to B | The same |
+| B | Loses power before e is durable | Syncs all its records and acknowledges. It loses power, and all those records read as in run 1 |
+| e | Is not committed | Is committed, since A and B must serve without C |
+| Then | A stays down, and B and C are connected | The same |
+
+B and C have the same disks and get the same messages in both runs. In run 1 they are a healthy majority after ordinary faults, and must elect a leader. In run 2 that loses e.
+So every design either stalls in run 1, or assumes that at least one of B's records survives. More records only make run 2 less likely.
+
+| Option | Result |
+|---|---|
+| Sync the seal too, as a third record | Run 2 then needs three damaged files. Every commit takes two syncs in a row, which failed two tests when it was built |
+| Withhold the vote whenever a start finds an invalid tail | A torn write leaves one, so a power loss of a majority would stop every group. A write that is lost whole leaves none, so run 2 remains |
+| Commit only with all voters | A single crash stops the group |
+| Let peers remember the acknowledgement | They do, in their watermarks. In run 2 only A knows, and it is down |
+
+**What is left.** Damage to one of the two files is repaired or reported. Damage to both loses nothing if all voters had stored the entry, or if a peer that knows of the write answers first.
