@@ -114,7 +114,7 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
 	header := storage.BackupHeader{
 		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
-		IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(),
+		IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(), IsProtocol7Finalized: h.core.Registry.IsProtocol7Finalized(),
 	}
 	groups, err := h.listBackupGroups(ctx, &options, &header)
 	if err == nil {

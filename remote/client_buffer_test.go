@@ -16,8 +16,10 @@ func TestAttemptThatWaitsForAHandshakeIgnoresTheReuseOfItsData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dialDuration = 100 * time.Millisecond
 		c := startTestCluster(t, termrafttest.Config[*commandList]{})
+		log := &attemptLog{}
 		client := newTestClient(t, ClientConfig{
-			Addresses: map[termraft.HostID]string{1: getServerAddress(1)},
+			ObserveAttempt: log.addAttempt,
+			Addresses:      map[termraft.HostID]string{1: getServerAddress(1)},
 			Dial: func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
 				time.Sleep(dialDuration)
 				return c.network.Dial(ctx, clientAddress, address)
@@ -31,6 +33,9 @@ func TestAttemptThatWaitsForAHandshakeIgnoresTheReuseOfItsData(t *testing.T) {
 		time.Sleep(time.Second)
 		if commands := c.getCommands(); response.Outcome != termraft.Unknown || slices.Contains(commands, "modified") {
 			t.Errorf("the outcome is %v, and the commands are %q, expected Unknown and at most the proposed one", response.Outcome, commands)
+		}
+		if count := log.countAttempts(func(attempt Attempt) bool { return string(attempt.Request.Data) == "proposed" }); count != 1 {
+			t.Errorf("ObserveAttempt has seen the proposed data %d times, expected once", count)
 		}
 	})
 }

@@ -18,6 +18,8 @@ import (
 type call struct {
 	request Request
 	opcode  opcode
+	// observedData is the copy of request.Data for ObserveAttempt, which can run after the caller has reused that.
+	observedData []byte
 	// A probe or a lookup has one attempt, and handleReply in place of done and route. That runs under the mutex.
 	handleReply func(*Reply)
 	done        func(Response)
@@ -151,6 +153,9 @@ func (c *Client) unlockAndRunCallbacks() {
 func (c *Client) startCall(started *call) {
 	now := time.Now()
 	started.startedAt, started.outcome = cmp.Or(started.request.StartedAt, now), termraft.NotLeader
+	if c.config.ObserveAttempt != nil {
+		started.observedData = slices.Clone(started.request.Data)
+	}
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	c.inFlightCount++
@@ -253,8 +258,10 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		c.recordLatency(attempt, now)
 	}
 	if c.config.ObserveAttempt != nil && call.isFromCaller() {
+		request := call.request
+		request.Data = call.observedData
 		c.callbacks = append(c.callbacks, callback{attempt: Attempt{
-			Reply: reply.Reply, Request: call.request, Number: attempt.number, Host: source.host,
+			Reply: reply.Reply, Request: request, Number: attempt.number, Host: source.host,
 			SentAt: attempt.sentAt, EndedAt: now, Replied: replied, CallDuration: reply.callDuration,
 		}})
 	}

@@ -91,7 +91,7 @@ type Response struct {
 }
 
 // Attempt is one transmission of a request. Attempts overlap when a host is slow, so one may end after its request is
-// done. Request.Data is the caller's slice, which the caller may have reused by then.
+// done. So its Request.Data is a copy.
 type Attempt struct {
 	Reply
 	Request Request

@@ -19,3 +19,14 @@ func (a *Agent) RequireProtocol6() *Call {
 		}
 	}})
 }
+
+// RequireProtocol7 begins a call that fails with wire.ErrUpgradeNotFinalized if the catalog's minimum is below 7.
+func (a *Agent) RequireProtocol7() *Call {
+	return a.startCall(&Call{Err: wire.ErrUpgradeNotFinalized, handleAnswer: func(call *Call, received *catalogstate.Answer) {
+		if received.MinProtocolVersion < catalogstate.Protocol7Rules {
+			call.finish(wire.ErrUpgradeNotFinalized)
+		} else {
+			call.finish(nil)
+		}
+	}})
+}

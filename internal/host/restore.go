@@ -48,9 +48,13 @@ func (h *Host) StageGroup(
 		return nil, newOtherClusterError(err)
 	}
 	if reader.Header.IsProtocol6Finalized {
-		if err := h.RequireProtocol6(ctx); err != nil {
-			return nil, fmt.Errorf("the backup is of a finalized cluster, whose state the previous release may not understand: %w", err)
-		}
+		err = h.RequireProtocol6(ctx)
+	}
+	if err == nil && reader.Header.IsProtocol7Finalized && !h.Registry.IsProtocol7Finalized() {
+		_, err = h.CallAgent(ctx, (*catalog.Agent).RequireProtocol7)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the backup is of a finalized cluster, whose state the previous release may not understand: %w", err)
 	}
 	staged, err := h.Engine.Storage.StageGroup(reader, id, lastIndex, rand.Uint64()|1)
 	if err != nil || allowsOtherCluster {

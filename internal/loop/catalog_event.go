@@ -73,6 +73,9 @@ func (event StoreRegistry) handle(l *Loop) {
 	if event.IsProtocol6Finalized {
 		l.peers.FinalizeProtocol6()
 	}
+	if event.IsProtocol7Finalized {
+		l.peers.FinalizeProtocol7()
+	}
 }
 
 // SetClusterError sets or clears the reason why no replica of this host can find a leader.

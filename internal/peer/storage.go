@@ -14,6 +14,9 @@ func (t *Table) SetRegistry(data []byte, revision uint64) {
 // FinalizeProtocol6 makes the write of the last SetRegistry store wire.HostState.IsProtocol6Finalized.
 func (t *Table) FinalizeProtocol6() { t.identity.state.IsProtocol6Finalized = true }
 
+// FinalizeProtocol7 does the same for wire.HostState.IsProtocol7Finalized.
+func (t *Table) FinalizeProtocol7() { t.identity.state.IsProtocol7Finalized = true }
+
 // GetDurableRevision returns the revision of the last SetRegistry that is on disk.
 func (t *Table) GetDurableRevision() uint64 { return t.identity.durableRevision }
 

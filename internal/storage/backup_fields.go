@@ -11,6 +11,7 @@ func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
 	c.VisitBool(wire.Ignorable(1), &h.IsProtocol6Finalized)
 	c.VisitBool(wire.Ignorable(2), &h.ListsOmittedGroups)
 	wire.VisitList(c, wire.Ignorable(3), &h.OmittedGroups)
+	c.VisitBool(wire.Required(4), &h.IsProtocol7Finalized)
 }
 
 // A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.

@@ -64,8 +64,8 @@ type BackupHeader struct {
 	// ListsOmittedGroups says that OmittedGroups holds every other id that the cluster has used. See SetOmittedGroups.
 	ListsOmittedGroups bool
 	OmittedGroups      []wire.GroupID
-	// IsProtocol6Finalized is wire.HostState.IsProtocol6Finalized of Host.
-	IsProtocol6Finalized bool
+	// These are the fields of Host's wire.HostState.
+	IsProtocol6Finalized, IsProtocol7Finalized bool
 }
 
 // HasDrawnIncarnation reports whether the backup's cluster began with an initialization, and not with an upgrade or a restore.

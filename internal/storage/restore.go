@@ -298,7 +298,7 @@ func (r *restorer) encodeGroups(groups []RestoredGroup) iter.Seq[*wal.Batch] {
 		}
 		if r.EncodeRegistry != nil {
 			state.Registry = r.EncodeRegistry(r.options.HostID, r.listAllGroups(), r.describeOmissions())
-			state.IsProtocol6Finalized = true // a restored cluster has no earlier release to roll back to
+			state.IsProtocol6Finalized, state.IsProtocol7Finalized = true, true // a restored cluster has no earlier release to roll back to
 		}
 		batch.PutHostState(state)
 		yield(&batch)

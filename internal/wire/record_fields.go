@@ -68,6 +68,7 @@ func (m *StateHash) visitFields(c *FieldCodec) {
 // The first field of a HostState raises the format version of the directory at the finalization.
 func (s *HostState) visitFields(c *FieldCodec) {
 	c.VisitBool(Required(1), &s.IsProtocol6Finalized)
+	c.VisitBool(Required(2), &s.IsProtocol7Finalized)
 }
 
 // The tagged fields of PeerState.Unfenced are separate from those of s.

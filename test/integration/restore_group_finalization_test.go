@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft"
+	hostcore "github.com/lorimer-scheduling/termraft/internal/host"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 )
 
 // The previous release cannot read a state that a program has changed since the finalization, such as the scheduler's.
@@ -31,5 +33,21 @@ func TestRestoreGroupOfAFinalizedBackupRequiresTheFinalization(t *testing.T) {
 		c.checkError(c.hosts[1].FinalizeUpgrade(c.newContext()))
 		c.checkError(restoreGroup(1, finalized))
 		c.expectCommands(1, 1, "first")
+	})
+}
+
+func TestRestoreGroupOfAProtocol7BackupIsRefusedUnderProtocol6(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(original *directoryCluster) {
+		backup := original.takeBackup(1, termraft.BackupOptions{})
+		c := original.startUnfinalizedCluster(backup)
+		c.usesCallback = true
+		c.stopHosts(c.hostIDs...)
+		c.checkError(storage.FinalizeUpgrade(hostcore.NewLogOptions(c.disks[1], c.getDataDir(1))))
+		c.startHosts(c.hostIDs...)
+		c.expectFinalization(6)
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		options := termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true}
+		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), options)
+		expectError(c.T, err, termraft.ErrUpgradeNotFinalized)
 	})
 }

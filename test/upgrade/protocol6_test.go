@@ -5,23 +5,9 @@ package upgrade_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
-// expectRefusedVersion checks that previous, which speaks protocol version 6, does not start on h, and restarts h.
-func (c *cluster) expectRefusedVersion(h *host, previous string) {
-	current := h.executable
-	c.runCommand(h, "drain")
-	c.stopHost(h)
-	c.startHost(h, previous)
-	require.WaitUntil(c, commandTimeout, "the previous release refuses to start", func() bool {
-		return strings.Contains(c.readLog(h), "protocol version 7, but this build speaks at most 6")
-	})
-	<-h.process.Exited
-	c.startHost(h, current)
-	c.runCommand(h, "status", "--wait", "ready")
-}
+const unknownFieldMessage = "a newer build of termraft is required"
 
 func TestUpgradeFromProtocol6(t *testing.T) {
 	previous, current, previousClient := buildCommands(t, protocol6Release)
@@ -49,7 +35,10 @@ func TestUpgradeFromProtocol6(t *testing.T) {
 			c.rollHosts(current, c.hosts[2:6])
 			c.finalizeUpgrade(c.hosts[0], 7)
 			c.useCatalog("103", c.hosts[6], c.hosts[0])
-			c.expectRefusedVersion(c.hosts[0], previous)
+			c.expectRefusedDirectory(c.hosts[0], previous, unknownFieldMessage)
+			if output, err := c.verifyBackup(c.hosts[0], previous); err == nil || !strings.Contains(output, unknownFieldMessage) {
+				t.Errorf("the previous release gave %v for a backup from after the finalization:\n%s", err, output)
+			}
 			verifyTasks()
 			c.expectCompatibleLogs()
 		})

@@ -145,14 +145,14 @@ func (c *cluster) describeFiles(h *host) (description string) {
 }
 
 // expectRefusedDirectory checks that previous refuses the directory of h and leaves it unchanged, and restarts h.
-func (c *cluster) expectRefusedDirectory(h *host, previous string) {
+func (c *cluster) expectRefusedDirectory(h *host, previous, expectedMessage string) {
 	current := h.executable
 	c.runCommand(h, "drain")
 	c.stopHost(h)
 	expected := c.describeFiles(h)
 	c.startHost(h, previous)
 	require.WaitUntil(c, commandTimeout, "the previous release refuses the directory", func() bool {
-		return strings.Contains(c.readLog(h), "the format version is 3, but this build reads only versions 1 to 2")
+		return strings.Contains(c.readLog(h), expectedMessage)
 	})
 	<-h.process.Exited
 	if actual := c.describeFiles(h); actual != expected {
@@ -202,8 +202,9 @@ func TestUpgrade(t *testing.T) {
 		c.finalizeUpgrade(c.hosts[0], 7)
 		c.useCatalog("103", c.hosts[6], c.hosts[0])
 		c.runCommand(c.hosts[0], "decommission", "2", "--confirm")
-		c.expectRefusedDirectory(joined, previous)
-		c.expectRefusedDirectory(c.hosts[2], previous)
+		const refusal = "the format version is 3, but this build reads only versions 1 to 2"
+		c.expectRefusedDirectory(joined, previous, refusal)
+		c.expectRefusedDirectory(c.hosts[2], previous, refusal)
 		if output, err := c.verifyBackup(c.hosts[0], previous); err == nil || !strings.Contains(output, "format version 4") {
 			t.Errorf("the previous release gave %v for a backup from after the finalization:\n%s", err, output)
 		}

@@ -15,22 +15,23 @@ func TestSelectRules(t *testing.T) {
 		name                         string
 		lineage, version, minVersion uint64
 		versioning                   Versioning
-		expectsCurrentRules          bool
+		expectedRules                uint64
 	}{
-		{"first command of a new cluster", newLineage, 1, 0, current, true},
-		{"first command of an earlier release", newLineage, 1, 0, Versioning{}, false},
-		{"during an upgrade", newLineage, 9, 0, current, false},
-		{"finalized by an earlier release", newLineage, 9, CurrentRules - 1, current, false},
-		{"after the finalization", newLineage, 9, CurrentRules, current, true},
-		{"older proposer after the finalization", newLineage, 9, CurrentRules, Versioning{}, false},
-		{"rebuilt during an upgrade", rebuiltLineage, 1, 0, current, false},
-		{"rebuilt after the finalization", rebuiltLineage, 1, 0, finalized, true},
+		{"first command of a new cluster", newLineage, 1, 0, current, CurrentRules},
+		{"first command of an earlier release", newLineage, 1, 0, Versioning{}, 0},
+		{"during an upgrade", newLineage, 9, 0, current, 0},
+		{"finalized by an earlier release", newLineage, 9, CurrentRules - 1, current, CurrentRules - 1},
+		{"finalized by the release before that", newLineage, 9, Protocol5Rules, current, Protocol5Rules},
+		{"after the finalization", newLineage, 9, CurrentRules, current, CurrentRules},
+		{"older proposer after the finalization", newLineage, 9, CurrentRules, Versioning{}, 0},
+		{"rebuilt during an upgrade", rebuiltLineage, 1, 0, current, 0},
+		{"rebuilt after the finalization", rebuiltLineage, 1, 0, finalized, CurrentRules},
 	} {
 		state := State{stateContent: stateContent{Version: test.version, MinProtocolVersion: test.minVersion}}
 		c := Command{CatalogLineage: test.lineage, Versioning: test.versioning}
 		state.selectRules(&c)
-		if (c.Rules == CurrentRules) != test.expectsCurrentRules {
-			t.Errorf("%s: rules version %d, expected current rules: %t", test.name, c.Rules, test.expectsCurrentRules)
+		if c.Rules != test.expectedRules {
+			t.Errorf("%s: rules version %d, expected %d", test.name, c.Rules, test.expectedRules)
 		}
 	}
 }
