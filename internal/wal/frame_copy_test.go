@@ -68,6 +68,20 @@ func requireEntriesWithoutLoss(t *testing.T, filesystem vfs.FS, lastIndex uint64
 	}
 }
 
+// requireRepairThroughPowerLosses checks the entries after a power loss at each step of a start, and then without the copies.
+func requireRepairThroughPowerLosses(t *testing.T, memory *vfs.Memory, random *rand.Rand, lastIndex uint64) {
+	t.Helper()
+	requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
+		crashed := memory.Clone()
+		crashed.Crash(random)
+		requireEntriesWithoutLoss(t, crashed, lastIndex)
+		return nil
+	}), lastIndex)
+	memory.Crash(nil)
+	require.NoError(t, memory.Remove(copyPath))
+	requireEntriesWithoutLoss(t, memory, lastIndex)
+}
+
 func TestDamagedLastFrameIsRestoredAfterAPowerLoss(t *testing.T) {
 	random, original := newRandom(1), newTestMemory()
 	log, _ := openTestLog(t, newTestOptions(original, random))
@@ -81,15 +95,7 @@ func TestDamagedLastFrameIsRestoredAfterAPowerLoss(t *testing.T) {
 		require.NoError(t, Adopt(moved, testDirectory))
 		requireEntriesWithoutLoss(t, moved, lastIndex)
 
-		requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
-			crashed := memory.Clone()
-			crashed.Crash(random)
-			requireEntriesWithoutLoss(t, crashed, lastIndex)
-			return nil
-		}), lastIndex)
-		memory.Crash(nil)
-		require.NoError(t, memory.Remove(copyPath))
-		requireEntriesWithoutLoss(t, memory, lastIndex)
+		requireRepairThroughPowerLosses(t, memory, random, lastIndex)
 	}
 }
 
@@ -195,15 +201,7 @@ func TestLastTwoFramesAreRestoredThroughAPowerLossAtEveryStep(t *testing.T) {
 		memory.Crash(nil)
 		previous.applyDamage(t, memory, random)
 		locateLastFrame(log).applyDamage(t, memory, random)
-		requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
-			crashed := memory.Clone()
-			crashed.Crash(random)
-			requireEntriesWithoutLoss(t, crashed, lastIndex)
-			return nil
-		}), lastIndex)
-		memory.Crash(nil)
-		require.NoError(t, memory.Remove(copyPath))
-		requireEntriesWithoutLoss(t, memory, lastIndex)
+		requireRepairThroughPowerLosses(t, memory, random, lastIndex)
 	}
 }
 

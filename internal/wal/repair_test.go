@@ -29,15 +29,7 @@ func TestFrameBeforeValidOnesIsRestoredThroughAPowerLossAtEveryStep(t *testing.T
 			if description, err := Inspect(memory, testDirectory); err != nil || description.Host.Loss != wire.LossNone {
 				t.Fatalf("after damage to entry %d, Inspect finds %q and returns %v", damagedIndex, description.Findings, err)
 			}
-			requireEntriesWithoutLoss(t, vfs.WithFaults(memory, func(vfs.Operation, string) error {
-				crashed := memory.Clone()
-				crashed.Crash(random)
-				requireEntriesWithoutLoss(t, crashed, lastIndex)
-				return nil
-			}), lastIndex)
-			memory.Crash(nil)
-			require.NoError(t, memory.Remove(copyPath))
-			requireEntriesWithoutLoss(t, memory, lastIndex)
+			requireRepairThroughPowerLosses(t, memory, random, lastIndex)
 		}
 	}
 }
