@@ -25,7 +25,8 @@ type pacedFile struct {
 	pieceBytes int
 	// pieceResult is nil unless a piece is in progress.
 	pieceResult chan error
-	// err is kept, because the file then lacks bytes that an earlier Write has accepted.
+	// err is kept, because the file then lacks bytes that an earlier Write has accepted. The file is closed with it,
+	// since Pebble's Close syncs first, and leaves the file open if that fails. It would keep its space after its removal.
 	err error
 }
 
@@ -79,7 +80,9 @@ func (f *pacedFile) writePiece(piece []byte) (err error) {
 
 func (f *pacedFile) waitForPiece() error {
 	if f.pieceResult != nil {
-		f.err, f.pieceResult = <-f.pieceResult, nil
+		if f.err, f.pieceResult = <-f.pieceResult, nil; f.err != nil {
+			f.err = errors.Join(f.err, f.File.Close())
+		}
 	}
 	return f.err
 }
@@ -104,6 +107,7 @@ func (f *pacedFile) Close() error {
 	err := f.waitForPiece()
 	if err == nil {
 		err = f.writePiece(f.buffer)
+		err = errors.Join(err, f.File.Close())
 	}
 	for _, buffer := range [...][]byte{f.buffer, f.spareBuffer} {
 		if buffer != nil {
@@ -111,5 +115,5 @@ func (f *pacedFile) Close() error {
 		}
 	}
 	f.buffer, f.spareBuffer = nil, nil
-	return errors.Join(err, f.File.Close())
+	return err
 }
