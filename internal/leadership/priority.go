@@ -127,10 +127,14 @@ func (s *PriorityTracker) updateRecovery(now time.Duration, sample *health.Sampl
 	if isUnstable || hasResidualWait {
 		s.unstableUntil = now + minPenalty
 	}
-	if hasResidualWait && now >= s.slow.until {
+	switch {
+	case now < s.slow.until:
+	case hasResidualWait:
 		s.probation.prolong(sample.Elapsed)
-	}
-	if now >= s.getPenaltyEnd() {
+		fallthrough
+	case isUnstable:
+		s.probation.pausedUntil = s.unstableUntil
+	case now >= max(s.failure.until, s.probation.pausedUntil):
 		s.probation.advance(sample.Elapsed)
 	}
 	if s.probation.isActive() {
@@ -155,7 +159,8 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	// These tests judge the previous period.
 	judgedRoundTrip := health.Comparison{Own: s.roundTripTest.previous.Own, Peer: roundTrip.Peer}
 	judgedDelay := health.Comparison{Own: s.delayTest.previous.Own, Peer: delay.Peer}
-	isDistant := s.roundTripTest.addPeriod(roundTrip, sample.PeerJitter/2, sample.Elapsed)
+	// Among few round trips, even the shortest may include a pause of the kind that the peers have too.
+	isDistant := s.roundTripTest.addPeriod(roundTrip, max(sample.PeerJitter/2, wait.Peer), sample.Elapsed)
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze

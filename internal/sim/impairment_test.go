@@ -161,7 +161,7 @@ func TestHostThatHasRelapsedGetsItsGroupsByDegrees(t *testing.T) {
 		s.startClients()
 		leaderCount, share := &s.getStats(2).Leaders, int64(12)
 		for range 3 {
-			s.delayDisk(s.getHost(2), 3*electionTimeout)
+			s.delayRoutes(s.getHost(2), 3*electionTimeout)
 			s.waitUntil(3*electionTimeout, "the handovers", func() bool { return leaderCount.Load() == 0 })
 			if isPreferred {
 				share = 60
