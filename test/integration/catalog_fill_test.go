@@ -66,7 +66,7 @@ func TestRestoredClusterFillsItsCatalogWithoutInit(t *testing.T) {
 }
 
 func TestUpgradedClusterFillsItsCatalogWithoutInit(t *testing.T) {
-	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
+	runOnNamedSamples(t, samplesWithoutCatalog, func(t *testing.T, sample *clusterSample) {
 		c := newDirectoryCluster(t, "sample", len(sampleHostIDs), 0)
 		c.directory = ""
 		for _, host := range c.hostIDs {

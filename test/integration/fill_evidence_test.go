@@ -74,7 +74,7 @@ func TestRestoredHostsDoNotCreateAGroupAgainThatHasMovedOutsideTheirPeers(t *tes
 }
 
 func TestFillWaitsForAnEmptyHostUntilItIsDeclaredLost(t *testing.T) {
-	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
+	runOnNamedSamples(t, samplesWithoutCatalog, func(t *testing.T, sample *clusterSample) {
 		c := newDirectoryCluster(t, "sample", len(sampleHostIDs), 0)
 		c.directory = ""
 		for _, host := range c.hostIDs {

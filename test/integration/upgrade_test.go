@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -33,9 +34,12 @@ type clusterSample struct {
 	Groups map[termraft.GroupID]sampleGroup
 	// Files describes each file as it was on the original filesystem.
 	Files map[string]vfs.FileInfo
+	// Peers is absent for a release that did not store its address.
+	Peers map[termraft.HostID]string
 
-	isScheduler bool
-	disk        *vfs.Memory // all hosts share it
+	isScheduler   bool
+	formatVersion int
+	disk          *vfs.Memory // all hosts share it
 	// originalFiles is Files, indexed by the identities on disk.
 	originalFiles map[vfs.Identity]vfs.FileInfo
 }
@@ -82,24 +86,38 @@ func (s *clusterSample) loadArchive(t *testing.T, path string) {
 	requireNoError(t, archive.Close())
 }
 
+// sampleFormatVersions has the format version of each sample. Release 0.5.0 wrote cluster 2.
+var sampleFormatVersions = map[string]int{"1-library": 1, "1-scheduler": 1, "2-library": 3, "2-scheduler": 3}
+
+var samplesWithoutCatalog = []string{"1-library", "1-scheduler"}
+
 func runOnClusterSamples(t *testing.T, test func(*testing.T, *clusterSample)) {
+	runOnNamedSamples(t, slices.Sorted(maps.Keys(sampleFormatVersions)), test)
+}
+
+func runOnNamedSamples(t *testing.T, names []string, test func(*testing.T, *clusterSample)) {
 	t.Parallel()
-	for _, kind := range []string{"library", "scheduler"} {
-		t.Run(kind, func(t *testing.T) {
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
 			sample := &clusterSample{
-				isScheduler: kind == "scheduler", disk: vfs.NewMemory(), originalFiles: map[vfs.Identity]vfs.FileInfo{},
+				isScheduler: strings.HasSuffix(name, "scheduler"), formatVersion: sampleFormatVersions[name],
+				disk: vfs.NewMemory(), originalFiles: map[vfs.Identity]vfs.FileInfo{},
 			}
-			sample.loadArchive(t, "testdata/cluster-1-"+kind+".zip")
+			sample.loadArchive(t, "testdata/cluster-"+name+".zip")
 			synctest.Test(t, func(t *testing.T) { test(t, sample) })
 		})
 	}
 }
 
+// getUpgradedVersion returns the format version of a directory that this build has opened.
+func (s *clusterSample) getUpgradedVersion() int { return max(s.formatVersion, 2) }
+
 func getSampleDataDir(id termraft.HostID) string { return fmt.Sprint("host-", id) }
 
-func openSampleHosts(t *testing.T, disk vfs.FS, clusterID string) (hosts []*termraft.Host) {
+func (s *clusterSample) openHosts(t *testing.T, disk vfs.FS, clusterID string) (hosts []*termraft.Host) {
 	network := memnet.New()
 	peers := map[termraft.HostID]string{1: "host1.invalid:1", 2: "host2.invalid:1", 3: "host3.invalid:1"}
+	maps.Copy(peers, s.Peers)
 	for _, id := range sampleHostIDs {
 		listener, err := network.Listen(peers[id])
 		requireNoError(t, err)
@@ -120,7 +138,7 @@ func openSampleHosts(t *testing.T, disk vfs.FS, clusterID string) (hosts []*term
 func (s *clusterSample) expectGroups(
 	t *testing.T, disk vfs.FS, clusterID string, groups map[termraft.GroupID]sampleGroup,
 ) {
-	hosts := openSampleHosts(t, disk, clusterID)
+	hosts := s.openHosts(t, disk, clusterID)
 	defer func() {
 		for _, host := range hosts {
 			requireNoError(t, host.Close())
@@ -199,7 +217,7 @@ func inspectFormatVersion(t *testing.T, disk vfs.FS, id termraft.HostID) int {
 func TestUpgradedClusterKeepsAcknowledgedWrites(t *testing.T) {
 	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
 		disk := sampleFS{sample.disk, sample}
-		for _, expectedVersion := range []int{1, 2} {
+		for _, expectedVersion := range []int{sample.formatVersion, sample.getUpgradedVersion()} {
 			for _, id := range sampleHostIDs {
 				expectEqual(t, "format version", inspectFormatVersion(t, disk, id), expectedVersion)
 			}
@@ -241,7 +259,7 @@ func TestUpgradeSurvivesPowerLossAtEveryOperation(t *testing.T) {
 				crashed.Crash(survivors)
 				for _, id := range sampleHostIDs {
 					version := inspectFormatVersion(t, sampleFS{crashed, sample}, id)
-					expectTrue(t, version == 2 || !wroteSegment[id], "host %d wrote a frame in format %d", id, version)
+					expectTrue(t, version == sample.getUpgradedVersion() || !wroteSegment[id], "host %d wrote a frame in format %d", id, version)
 				}
 				sample.expectGroups(t, sampleFS{crashed, sample}, "sample", sample.Groups)
 			}

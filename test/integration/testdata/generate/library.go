@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,13 +38,14 @@ func (m *textMachine) Restore(reader io.Reader) error {
 	return err
 }
 
-func openHosts(root string) map[termraft.HostID]*termraft.Host {
+func openHosts(root string, m *manifest) map[termraft.HostID]*termraft.Host {
 	listeners := map[termraft.HostID]net.Listener{}
 	peers := map[termraft.HostID]string{}
 	for _, id := range hostIDs {
 		listeners[id] = listenOnLoopback()
 		peers[id] = listeners[id].Addr().String()
 	}
+	m.Peers = peers
 	hosts := map[termraft.HostID]*termraft.Host{}
 	for _, id := range hostIDs {
 		hosts[id] = requireValue(termraft.Open(termraft.Config{
@@ -58,7 +60,8 @@ func openHosts(root string) map[termraft.HostID]*termraft.Host {
 func runLibraryCluster(root string, m *manifest) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
-	hosts := openHosts(root)
+	hosts := openHosts(root, m)
+	requireNoError(hosts[1].InitCluster(ctx))
 	getGroup := func(host termraft.HostID, id termraft.GroupID) *termraft.Group {
 		group, _ := hosts[host].Group(id)
 		return group
@@ -117,8 +120,12 @@ func runLibraryCluster(root string, m *manifest) {
 	m.Groups[changedMembersGroup].Voters = []termraft.HostID{2, 3}
 	proposeToGroups()
 	m.Groups[deletedGroup].Voters = nil
+	requireNoError(hosts[1].DestroyGroup(ctx, deletedGroup))
 	for _, host := range hosts {
-		requireNoError(host.DeleteGroup(ctx, deletedGroup))
+		for slices.Contains(host.StoredGroups(), deletedGroup) {
+			requireNoError(ctx.Err())
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
 	for _, host := range hosts {
 		requireNoError(host.Close())

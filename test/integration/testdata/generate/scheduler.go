@@ -32,6 +32,7 @@ func runSchedulerCluster(binary, root string, m *manifest) {
 	ctx, killHosts := context.WithTimeout(context.Background(), time.Minute)
 	defer killHosts()
 	peerAddresses := findFreeAddresses()
+	m.Peers = peerAddresses
 	httpAddresses := findFreeAddresses()
 	clientAddresses := findFreeAddresses()
 	peers := fmt.Sprintf("1=%s,2=%s,3=%s", peerAddresses[1], peerAddresses[2], peerAddresses[3])
@@ -44,6 +45,10 @@ func runSchedulerCluster(binary, root string, m *manifest) {
 		requireNoError(command.Start())
 		starting.Go(func() { requireValue(output.ReadString('\n')) })
 		running.Go(func() { fmt.Println("host", id, "ended:", command.Wait()) })
+	}
+	for exec.CommandContext(ctx, binary, "init", "--address", httpAddresses[1]).Run() != nil {
+		requireNoError(ctx.Err())
+		time.Sleep(100 * time.Millisecond)
 	}
 	starting.Wait()
 
