@@ -1,7 +1,6 @@
 package main
 
 var engineDefects = []defect{
-	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"database is not synced after a restore", "apply/snapshot.go", "if err == nil && m.Database != nil {", "if false {"},
 	{"failed write is not repeated", "engine/writer.go", "&& !e.sleep(backoff)", ""},
 	{"failed write is reported as durable", "engine/writer.go", "postResult(err)", "postResult(nil)\n_ = err"},

@@ -1,6 +1,7 @@
 package main
 
 var lifecycleDefects = []defect{
+	{"freezing host keeps its groups", "leadership/priority.go", "case isFreezingAlone:", "case isFreezingAlone && false:"},
 	{"lifecycle keeps an empty replica that has left", "catalog/lifecycle.go", "return !f.isWaitingToJoin()", "return false"},
 	{"lifecycle stops a replica that waits to join", "catalog/lifecycle.go", "return !f.isWaitingToJoin()", "return true"},
 	{

@@ -2,6 +2,7 @@ package main
 
 // recoveryDefects removes the rules by which a recovery keeps the entries of its survivors.
 var recoveryDefects = []defect{
+	{"retained log outlasts an accepted loss", "raft/retention.go", "r.state.Retention == wire.RetainUntilServed || ", ""},
 	{"recovery passes over later entries", "offline/source.go", "case !highest.IsNewerThan(last),", "case true,"},
 	{"recovery deletes the other logs at once", "offline/planner.go", "case !isContinued:", "case true || !isContinued:"},
 	{"recovery does not raise the term", "storage/term.go", "max(max(lastTerm, usedTerm)+RecoveryIncrement, uint64(max(0, now.UnixMicro())))", "lastTerm"},

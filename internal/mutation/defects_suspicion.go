@@ -1,6 +1,7 @@
 package main
 
 var suspicionDefects = []defect{
+	{"penalty ends during the stalls", "leadership/priority.go", "s.unstableUntil = now + minPenalty", "_ = now"},
 	{"heartbeats count as answers", "loop/suspicion.go", "case frame.Lane != wire.LaneData:", "case false:"},
 	{"suspected leader stays sticky", "raft/voter.go", " && !r.following.leader.Suspected &&", " &&"},
 	{"suspicion starts no challenge", "raft/suspicion.go", "case link.Suspected:", "case false:"},

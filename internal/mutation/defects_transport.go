@@ -35,8 +35,6 @@ var transportDefects = []defect{
 }
 
 var healthDefects = []defect{
-	{"freezing host keeps its groups", "leadership/priority.go", "case isFreezingAlone:", "case isFreezingAlone && false:"},
-	{"penalty ends during the stalls", "leadership/priority.go", "s.unstableUntil = now + minPenalty", "_ = now"},
 	{"progress is ignored", "health/suspicion.go", "if l.silentSince == 0 || l.isSuspected && ", "if true || l.isSuspected && "},
 	{"any progress ends a suspicion", "health/suspicion.go", "l.progressSince = now", ""},
 	{"progress ends the wait of a call", "health/suspicion.go", "if m.isAwaited(l) {\n\t\tl.awaitedAt = now\n\t}\n", ""},

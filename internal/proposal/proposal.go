@@ -278,13 +278,16 @@ func (t *Tracker) selectForwardLane(isLarge bool) (lane wire.Lane, isReady bool)
 	return lane, isReady
 }
 
-// HandleForward appends or explicitly rejects each forwarded proposal. r is nil if the group cannot take them.
+// HandleForward appends or explicitly rejects each forwarded proposal that arrives in order. r is nil if the group cannot take them.
 func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.Envelope, m wire.Forward) {
 	h.Environment.RetainData(m.Entries)
 	for i := range m.Entries {
 		entry := &m.Entries[i]
+		if !h.recordForward(entry.Origin) {
+			continue // it may be the duplicate of an appended entry, which a rejection would let its origin propose again
+		}
 		reason := wire.RejectionRetry
-		if h.recordForward(entry.Origin) && r != nil {
+		if r != nil {
 			if r.DeferEntry(entry, envelope.Term, from) {
 				continue
 			}

@@ -209,3 +209,29 @@ func TestEquallySlowHostsWithFewCallsAreNotImpaired(t *testing.T) {
 		s.expectNoVerdictUnderEqualFaults((*script).imposeCPUQuota)
 	})
 }
+
+// The freezes are so rare that most periods have no long wait, and too short for an election.
+func TestIdleHostThatFreezesRarelyHandsOverItsGroups(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 4, func(s *script) {
+		for delay := time.Duration(0); delay < 35*time.Second; delay += 2300 * time.Millisecond {
+			s.schedule(delay, func() { s.getHost(2).process.pause(600 * time.Millisecond) })
+		}
+		s.waitUntil(30*time.Second, "the verdict", func() bool { return s.getImpairment(2) == leadership.ImpairmentFreezing })
+		s.waitUntil(3*electionTimeout, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		s.runFor(35 * time.Second)
+	})
+}
+
+// The delays raise the mean round trip, but they are too short for a verdict, and no frame waits for the loop.
+func TestPenaltyLastsWhileTheLinksOfAHostStall(t *testing.T) {
+	runScript(t, getBalancedSettings(15), 3, func(s *script) {
+		s.startProposals(new([]*call), func(h *host) bool { return h.id == 2 })
+		s.runFor(electionTimeout)
+		s.getHost(2).process.pause(3 * electionTimeout / 2)
+		s.runFor(2 * electionTimeout)
+		for range 8 {
+			s.delayRoutes(s.getHost(2), 150*time.Millisecond)
+			s.requireAlways(electionTimeout, "host 2 leads no group", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		}
+	})
+}

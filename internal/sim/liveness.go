@@ -54,7 +54,7 @@ func (w *world) requireService() {
 	groups := slices.DeleteFunc(slices.Clone(w.groups), func(g *groupRecord) bool { return !w.hasIntactMajority(g) })
 	hasStalledGroup := slices.ContainsFunc(w.groups, func(g *groupRecord) bool { return g.isLive() && !w.hasIntactMajority(g) })
 	for i := 0; len(groups) > 0; i++ {
-		// The entries of a stalled group may leave another one only the memory for a single large entry.
+		// The entries of a stalled group may leave another one only its reserved share of the memory.
 		if hasStalledGroup {
 			w.requireSettled("P4", w.settings.electionTimeout, func() string { return w.findEntryInMemory(groups) })
 		}
@@ -64,7 +64,12 @@ func (w *world) requireService() {
 		var calls []*call
 		for _, g := range groups {
 			r := w.hosts[g.membership.Voters[i].Host-1].getReplica(g)
-			calls = append(calls, r.submit(r.newCall(request.KindRead)), r.propose(0))
+			calls = append(calls, r.submit(r.newCall(request.KindRead)))
+			proposal := r.newProposal(0)
+			if hasStalledGroup {
+				w.limitToReservedShare(proposal)
+			}
+			calls = append(calls, r.submit(proposal))
 		}
 		for _, c := range calls {
 			if !w.runUntil(2*w.settings.electionTimeout, c.request.IsDone) {
@@ -75,6 +80,12 @@ func (w *world) requireService() {
 			}
 		}
 	}
+}
+
+// limitToReservedShare shortens the payload of c to the memory that budget.Fits reserves for its group on a host with all groups.
+func (w *world) limitToReservedShare(c *call) {
+	maxBytes := w.settings.limits.MemoryBytes/4/len(w.groups) - wire.EntryOverheadBytes
+	c.request.Data = c.request.Data[:min(len(c.request.Data), maxBytes/8*8)] // it repeats the call's id of 8 bytes
 }
 
 // findEntryInMemory describes a leader of one of groups that has not released all its entries, or returns "".
@@ -342,6 +353,9 @@ func (p *process) findLeak() string {
 		return fmt.Sprintf("%d requests, %d entry bytes, %d bytes in flight, %d bytes admitted, %d bytes attempted, "+
 			"%d background tasks", requestCount, memoryBytes, stats.InflightBytes.Load(), p.quota.Bytes.Load(),
 			p.loop.GetAttemptBytes(), p.loop.CountBackgroundWork())
+	}
+	if stats.BatchBytes.Load() != 0 || p.loop.CountBatches() != 0 { // MemoryBytes omits the fast path
+		return fmt.Sprintf("%d batches, %d entry bytes on the fast path", p.loop.CountBatches(), stats.BatchBytes.Load())
 	}
 	return ""
 }

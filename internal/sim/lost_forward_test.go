@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -40,5 +41,21 @@ func TestForwardWithinASnapshotDoesNotCountAsOvertaken(t *testing.T) {
 		s.waitUntil(electionTimeout, "the snapshot", func() bool { return s.getRaft(3).GetBase().Index > 0 })
 		s.commitEntries(3, 1)
 		s.require(!skipped.request.IsDone(), "the call has ended with %+v", *skipped.getResult())
+	})
+}
+
+// A rejection of the duplicate would overtake the commit of the original, and the follower would propose the command again.
+func TestDuplicateForwardIsAppendedOnce(t *testing.T) {
+	runScript(t, getScriptSettings(3), 3, func(s *script) {
+		lastIndex := s.getLastIndex(1)
+		forwards := s.holdMessages(wire.KindForward, 3, 1)
+		proposal := s.getReplica(3).propose(0)
+		frames := s.waitForFrames(forwards).stop().frames
+		s.getHost(1).stallDisk(electionTimeout / 10)
+		s.getHost(2).stallDisk(electionTimeout / 10)
+		s.deliverFrames(slices.Concat(frames, frames)...)
+		s.waitForSuccess(proposal)
+		s.runFor(electionTimeout)
+		s.require(s.getLastIndex(1) == lastIndex+1, "the last index is %d, expected %d", s.getLastIndex(1), lastIndex+1)
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // network holds one route for each ordered pair of hosts. Unlike the transport, a faulty route may also reorder frames
-// and duplicate them. It never duplicates a forwarded proposal, because the protocol relies on that.
+// and duplicate them. Only a restarted host gets no duplicate of a forwarded proposal, because it could not recognize one.
 type network struct {
 	hostCount int
 	routes    []*route // created on first use
@@ -99,20 +99,25 @@ func (w *world) transmit(from *process, frame loop.Frame) {
 		arrivalAt = max(arrivalAt, p.arrivalAt[frame.Lane])
 		p.arrivalAt[frame.Lane] = arrivalAt
 	}
-	w.scheduleArrival(from, frame, arrivalAt-w.now)
-	if w.now < p.duplicateUntil && w.drawChance(0.3) && !hasMessage(frame.Data, wire.KindForward) &&
-		!hasMessage(frame.Data, wire.KindDelegation) {
+	w.scheduleArrival(from, frame, arrivalAt-w.now, false)
+	if w.now < p.duplicateUntil && w.drawChance(0.3) {
 		w.count("duplicate")
-		w.scheduleArrival(from, frame, arrivalAt-w.now+w.drawDuration(4*w.settings.electionTimeout))
+		hasForward := hasMessage(frame.Data, wire.KindForward, wire.KindDelegation)
+		if hasForward {
+			w.count("duplicate forward")
+		}
+		w.scheduleArrival(from, frame, arrivalAt-w.now+w.drawDuration(4*w.settings.electionTimeout), hasForward)
 	}
 }
 
-func (w *world) scheduleArrival(from *process, frame loop.Frame, delay time.Duration) {
+// scheduleArrival delivers frame after delay. With requiresSameProcess, a restart of the receiver loses it.
+func (w *world) scheduleArrival(from *process, frame loop.Frame, delay time.Duration, requiresSameProcess bool) {
 	to, p := w.hosts[frame.Peer-1], w.getRoute(from.host.id, frame.Peer)
 	resetCount, received := p.resetCount, loop.Frame{Peer: from.host.id, Lane: frame.Lane, Data: frame.Data}
+	recipient := to.process
 	w.schedule(delay, func() {
 		switch receiver := to.process; {
-		case p.resetCount != resetCount:
+		case p.resetCount != resetCount, requiresSameProcess && receiver != recipient:
 		case receiver == nil:
 			w.refuseConnection(from.host, to)
 			w.startDialTimeout(from, to)

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"os"
 	"testing"
+	"time"
 )
 
 var tracesRecovery = flag.Bool("trace-recovery", false, "make TestRecoverySeeds print the trace of its first seed")
@@ -49,4 +50,24 @@ func TestRecoveryRegressionSeeds(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// Host 2 has the longest log, but not the snapshot that precedes it. The operator accepts the loss of its entries.
+func TestLongerRetainedLogIsReleasedAfterAnAcceptedLoss(t *testing.T) {
+	settings := getScriptSettings(5)
+	settings.inlineBytes = 1
+	runScript(t, settings, 3, func(s *script) {
+		s.getHost(3).isolate(time.Hour)
+		s.compactLog(2)
+		s.getHost(2).crash(false)
+		for range listFiles(s.getHost(2).disk.memory, dataDirectory+"/snapshots") {
+			s.getHost(2).removeSnapshotFile()
+		}
+		lostHosts := []*host{s.getHost(1), s.getHost(4), s.getHost(5)}
+		s.recoverHosts(s.hosts[1:3], lostHosts, firstUsedTerm)
+		s.require(s.report.Counts["accepted loss"] > 0 && s.report.Counts["retained log"] > 0, "the counts are %v", s.report.Counts)
+		s.replaceLostHosts(lostHosts)
+		s.requireRecoveredGroups(s.findUnsettledMember)
+		s.requireRetainedLogsReleased()
+	})
 }

@@ -36,6 +36,7 @@ func TestSeeds(t *testing.T) {
 		"committed", "not leader", "unknown", "read", "election", "promotion", "snapshot", "snapshot chunk", "restore",
 		"failed write", "withdrawn write",
 		"crash at an I/O step", "flipped a bit", "rolled back", "restored file by file", "adopted",
+		"duplicate forward", "complete stream", "staged commit",
 		"duplicate", "audit", "excluded from the bare majority", "record applied from its batch",
 		"record excluded from a batch's acknowledgement", "record excluded from a batch's commit",
 		"InitCluster", "interrupted InitCluster", "refused InitCluster", "CreateGroup", "DestroyGroup", "RebuildCatalog",
