@@ -137,7 +137,7 @@ func (c *Client) reserveParallelDial(endpoints []*endpoint, now time.Time) bool 
 		return false
 	}
 	delay := c.config.ElectionTimeout << min(dials.count, maxParallelDialDoublings)
-	*dials = parallelDials{count: dials.count + 1, lastAt: now, delay: delay - rand.N(delay/2)}
+	*dials = parallelDials{count: dials.count + 1, lastAt: now, delay: delay - rand.N(delay/4)}
 	return true
 }
 

@@ -69,8 +69,8 @@ func checkDialsToSlowHosts(t *testing.T) {
 		for startedAt := time.Now(); time.Since(startedAt) < 2*time.Minute; {
 			client.Do(t.Context(), mockRequest)
 		}
-		if count := dialCount.Load(); count > 28 {
-			t.Errorf("the client has dialled %d times in 2 minutes, expected at most 28", count)
+		if count := dialCount.Load(); count > 24 {
+			t.Errorf("the client has dialled %d times in 2 minutes, expected at most 24", count)
 		}
 		require.NoError(t, client.Close())
 		time.Sleep(time.Minute)
