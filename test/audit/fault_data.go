@@ -70,6 +70,12 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 			c.runWithoutVolume(random, victim)
 		}
 		c.restartHost(random, victim)
+		if name == movedImage && !c.RejoinsAtNewAddress {
+			if isWorstCase {
+				c.recordNoQuorum(random, "P5 vote", hosts[:3])
+			}
+			c.adoptForRejoin(random, victim)
+		}
 		if isWorstCase {
 			c.recordNoQuorum(random, "P5 vote", hosts[:3])
 		}
@@ -80,6 +86,15 @@ func (c *cluster) prepareDataLoss(random *rand.Rand, victim *host, name string) 
 			c.restartHost(random, victim)
 		}
 	}
+}
+
+// adoptForRejoin ends the wait of h, which runs on an outdated image at a new address.
+func (c *cluster) adoptForRejoin(random *rand.Rand, h *host) {
+	c.sleepUpTo(random, 2)
+	c.killHost(h)
+	c.recordFault("adoption with Rejoin", h)
+	c.reportFailure("adopt", termraft.AdoptDataDirWithOptions(termraft.AdoptOptions{DataDir: h.dataDirectory, Rejoin: true}))
+	c.restartHost(random, h)
 }
 
 // runWithoutVolume runs the stopped host h on an empty directory, and then gives it its own back. The peers must not

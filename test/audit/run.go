@@ -37,6 +37,7 @@ func drawSettings(seed uint64, o options) node.Settings {
 		settings.Authority = newAuthority(settings.ClusterID)
 	}
 	settings.PersistentGroups = random.Uint64()
+	settings.RejoinsAtNewAddress = random.IntN(3) == 0
 	return settings
 }
 

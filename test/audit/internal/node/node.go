@@ -115,7 +115,7 @@ func (n *node) openHost() (err error) {
 	}
 	config := termraft.Config{
 		TLS: tlsConfig, AppVersion: appVersion, OnUnknownGroup: onUnknownGroup,
-		Zone: n.Zone, DeadHostTimeout: n.getDeadHostTimeout(), RejoinAtNewAddress: true,
+		Zone: n.Zone, DeadHostTimeout: n.getDeadHostTimeout(), RejoinAtNewAddress: n.RejoinsAtNewAddress,
 		Metadata:  map[string]string{remote.AddressKey: n.RemoteAddress},
 		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
 		ElectionTimeout: n.ElectionTimeout, MaxPendingBytes: n.MaxPendingBytes,

@@ -22,6 +22,7 @@ type Settings struct {
 	MaxPendingBytes        int
 	MaxPayloadBytes        int
 	DisableLeaderBalancing bool
+	RejoinsAtNewAddress    bool
 	// Authority is the key pair of the certificate authority. If it is empty, the hosts use plaintext.
 	Authority certs.KeyPair
 	// CallInterval is the mean pause of a client or a job between two calls.
