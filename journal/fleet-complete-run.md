@@ -43,7 +43,7 @@ Its first run committed every write, but four hosts failed the growth check, wit
 of the [control tree](control-traffic.md). A series of socket counts, with 300 hosts, showed waves of polls, and then a plateau of 17
 further sockets that began when the hosts were asked to catch up. The tool's own `WaitReady` makes each host open a bulk connection to its
 forwarder, which closes after five idle election timeouts, and the tool waited for only three. Most runs passed because the sample
-before the load fell on the same plateau. The tool now waits for up to seven, with the same limits.
+before the load fell on the same plateau. The tool then waited for up to seven, until [the cause](bugs/connection-of-wait-ready-stays-open.md) was found.
 
 The second run passed, on a machine that was busy with other work: formed in 19 s, with a longest call of 873 ms.
 

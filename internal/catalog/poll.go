@@ -73,8 +73,6 @@ const (
 	presencePollCount = 2
 	// pollTimeouts is the time, in election timeouts, for the answer to a poll. No call waits for it.
 	pollTimeouts = 3
-	// idleConnectionTimeouts is the time, in election timeouts, after which the transport closes an unused connection.
-	idleConnectionTimeouts = 5
 )
 
 func newPoller() poller {
@@ -224,11 +222,11 @@ func (p *poller) scheduleRelease(server wire.HostID, releaseAt time.Duration) {
 	}
 }
 
-// releaseServer closes a connection that the next poll would not use, so that an idle forwarder holds none.
+// releaseServer closes a connection that the next poll would not use, so that an idle forwarder holds none. The transport
+// closes the connection of a poll after one idle election timeout.
 func (a *Agent) releaseServer() {
 	p := &a.poller
-	if p.usedServer != 0 && a.getPollInterval() > idleConnectionTimeouts*a.config.ElectionTimeout &&
-		a.isDue(p.releaseAt) && !a.hasAttempt() {
+	if p.usedServer != 0 && a.getPollInterval() > a.config.ElectionTimeout && a.isDue(p.releaseAt) && !a.hasAttempt() {
 		a.environment.Release(p.usedServer)
 		p.usedServer = 0
 	}

@@ -274,7 +274,7 @@ func (m *machine) runLoad(ctx context.Context) error {
 func (m *machine) finishRun(ctx context.Context) error {
 	electionTimeout := m.Scenario.ElectionTimeout.Duration()
 	requestsEnd := m.start.Add(m.getQuietTime() + m.Scenario.GetRetryTimeout() + 4*electionTimeout)
-	settleEnd := requestsEnd.Add(2*time.Second + 10*electionTimeout)
+	settleEnd := requestsEnd.Add(2*time.Second + 6*electionTimeout)
 	waitForFleet := func(stageEnd history.Time) {
 		if m.count > 1 {
 			_ = sleepUntil(ctx, stageEnd)

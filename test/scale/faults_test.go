@@ -170,3 +170,27 @@ func TestCatalogMembersCloseTheConnectionsOfAReconnectedRack(t *testing.T) {
 		}
 	})
 }
+
+// The bulk connection of a request would otherwise stay for five election timeouts, which the fleet reports as a leak.
+func TestConnectionOfWaitReadyClosesWithinThreeElectionTimeouts(t *testing.T) {
+	runCluster(t, 15, func(t *testing.T, c *cluster) {
+		const pollInterval = 5 * electionTimeout
+		c.deadHostTimeout = 20 * pollInterval
+		c.initialize()
+		caller := c.nodes[len(c.nodes)-1]
+		measureMinSocketCount := func(duration time.Duration) int64 { // a poll has a connection for a moment
+			count := caller.socketCount.Load()
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(electionTimeout / 10) {
+				count = min(count, caller.socketCount.Load())
+			}
+			return count
+		}
+		time.Sleep(4 * pollInterval)
+		idleCount := measureMinSocketCount(2 * pollInterval)
+		c.runOnNodes([]*node{caller}, func(ctx context.Context, n *node) error { return n.host.WaitReady(ctx) })
+		peakCount := caller.socketCount.Load()
+		if count := measureMinSocketCount(3 * electionTimeout); peakCount <= idleCount || count > idleCount {
+			t.Errorf("the host has %d sockets after WaitReady and %d later, expected a return to %d", peakCount, count, idleCount)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -20,12 +21,30 @@ func (h *host) startFaults(ctx context.Context) {
 			}
 		}()
 	}
+	for _, window := range h.Scenario.ListWindows() {
+		if window.Fault.CatchUpTime > 0 && window.Fault.AffectsHost(h.Host) {
+			go h.checkCatchUp(ctx, window)
+		}
+	}
 	h.startFinalization(ctx)
 	if h.isOperator() && h.Scenario.HasPlacementFaults() {
 		h.startOperator(ctx)
 	}
 	if len(h.Scenario.ListReplacements()) > 0 {
 		go h.runReplacements(ctx)
+	}
+}
+
+// checkCatchUp reports a violation unless the host is ready at the fault's CatchUpTime. The check takes up to 4 election timeouts.
+func (h *host) checkCatchUp(ctx context.Context, window scenario.Window) {
+	catchUpTime := window.Fault.CatchUpTime.Duration()
+	if dueTime := window.End + catchUpTime; h.readClock() > dueTime || !h.sleepUntil(ctx, dueTime) {
+		return
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, 4*h.Scenario.ElectionTimeout.Duration())
+	defer cancel()
+	if err := h.raft.WaitReady(waitCtx); err != nil && ctx.Err() == nil {
+		h.sendViolation("P4", fmt.Sprintf("host %d has not caught up %v after the fault %s: %v", h.Host, catchUpTime, window.Fault.Kind, err))
 	}
 }
 

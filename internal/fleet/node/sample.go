@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -81,7 +82,10 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	if h.database != nil {
 		sample.Caches = h.database.MeasureCaches()
 	}
-	sample.Caches.HeapBytes += release.GetEventBytes(h.raft)
+	eventBytes, err := release.GetEventBytes(h.raft)
+	if sample.Caches.HeapBytes += eventBytes; err != nil {
+		h.sendViolation("P4", fmt.Sprintf("host %d: %v", h.Host, err))
+	}
 	for _, group := range h.raft.Groups() {
 		if group.Status().Role == termraft.Leader {
 			sample.Leaders++
@@ -91,10 +95,10 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 }
 
 // waitForIdleSockets lets the tunnels of a fault that has just ended close, and the connections that the other hosts' WaitReady
-// has opened to this one. The latter close after five election timeouts, so any socket that remains after seven counts as a leak.
+// has opened to this one. That takes up to three election timeouts, so any socket that remains afterwards counts as a leak.
 func (h *host) waitForIdleSockets(ctx context.Context) {
 	electionTimeout := h.Scenario.ElectionTimeout.Duration()
-	ctx, cancel := context.WithTimeout(ctx, 7*electionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*electionTimeout)
 	defer cancel()
 	for {
 		plannedCount := h.countPlannedSockets()

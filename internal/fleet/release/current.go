@@ -6,6 +6,7 @@ package release
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -59,5 +60,11 @@ func WatchAssignments(
 	return nil
 }
 
-// GetEventBytes returns the size of the events that host keeps for watches.
-func GetEventBytes(host *termraft.Host) int64 { return host.Stats().EventBytes }
+// GetEventBytes returns the size of the events that host keeps for watches, and an error if that exceeds the default limit.
+func GetEventBytes(host *termraft.Host) (int64, error) {
+	size := host.Stats().EventBytes
+	if size > termraft.DefaultMaxEventBytes {
+		return size, fmt.Errorf("Stats.EventBytes is %d, above the MaxEventBytes of %d", size, termraft.DefaultMaxEventBytes)
+	}
+	return size, nil
+}

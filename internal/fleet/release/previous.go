@@ -36,4 +36,4 @@ func WatchAssignments(context.Context, *scheduler.Client, termraft.GroupID, stri
 	return errors.ErrUnsupported
 }
 
-func GetEventBytes(*termraft.Host) int64 { return 0 }
+func GetEventBytes(*termraft.Host) (int64, error) { return 0, nil }

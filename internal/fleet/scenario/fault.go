@@ -70,6 +70,8 @@ type Fault struct {
 	Groups      int          `json:"groups,omitzero"`
 	Restore     RestoreMode  `json:"restore,omitzero"`
 	BackupAge   Seconds      `json:"backup_age_s,omitzero"`
+	// CatchUpTime, if positive, is the time after the fault's end at which its hosts must be ready.
+	CatchUpTime Seconds `json:"catch_up_s,omitzero"`
 	// IsUpgrade marks a rolling restart before which the hosts run the previous release.
 	IsUpgrade bool `json:"upgrade,omitzero"`
 	// IsExternal marks a fault that another tool injects. It is reported and checked, but not injected.

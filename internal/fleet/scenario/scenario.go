@@ -61,6 +61,7 @@ type Scenario struct {
 	DisablesRetries    bool         `json:"disable_retries,omitzero"`
 	ConnectsGradually  bool         `json:"connect_gradually,omitzero"`
 	ConnectsBeforeLoad bool         `json:"connect_before_load,omitzero"`
+	StartsAtOnce       bool         `json:"start_at_once,omitzero"`
 	HasWatches         bool         `json:"watches,omitzero"`
 	Controllers        int          `json:"controllers,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
@@ -189,9 +190,14 @@ func applyPhaseDefaults(phases []Phase) {
 	}
 }
 
-// GetRenewalTime returns the time over which the workers renew their leases before a fixed time 0. All at once, they would
-// be a burst that the phases do not contain.
-func (s *Scenario) GetRenewalTime() time.Duration { return min(s.Lease.Duration()/5, 6*time.Second) }
+// GetRenewalTime returns the time over which the workers renew their leases before a fixed time 0. With StartsAtOnce,
+// they are a burst that the phases do not contain.
+func (s *Scenario) GetRenewalTime() time.Duration {
+	if s.StartsAtOnce {
+		return 0
+	}
+	return min(s.Lease.Duration()/5, 6*time.Second)
+}
 
 // GetDuration returns the total duration of the phases.
 func (s *Scenario) GetDuration() time.Duration {

@@ -162,6 +162,9 @@ func (f *Fault) validateTimes(v *validator, loadDuration Seconds) {
 	default:
 		requireRange(v, "duration_s", f.Duration, 0.001, maxSeconds)
 	}
+	if f.CatchUpTime != 0 {
+		requireRange(v, "catch_up_s", f.CatchUpTime, 0, max(loadDuration-f.At-f.Duration, 0))
+	}
 	if f.RepeatEvery == 0 {
 		return
 	}

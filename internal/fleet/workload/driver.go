@@ -113,7 +113,7 @@ func (d *Driver) newRequest(kind operationKind, group *groupState, worker *worke
 // RunLoad sends the arrivals from now until the end of the last phase. origin is time 0.
 func (d *Driver) RunLoad(ctx context.Context, origin time.Time) error {
 	from := time.Since(origin)
-	if d.workerClients != nil && !d.hasConnectedWorkers {
+	if d.workerClients != nil && (!d.hasConnectedWorkers || d.scenario.StartsAtOnce) {
 		if err := d.startWorkers(ctx, origin); err != nil {
 			return err
 		}

@@ -32,6 +32,7 @@ type watchers struct {
 	reportViolation ViolationFunc
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
+	startInterval   time.Duration
 
 	mutex      sync.Mutex
 	statistics WatchStatistics
@@ -59,6 +60,9 @@ func (w *watchers) startWatches(d *Driver) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	w.cancel = cancel
+	if !d.scenario.StartsAtOnce {
+		w.startInterval = watchStartInterval
+	}
 	for _, group := range d.groups {
 		for index := range group.workers {
 			worker := &group.workers[index]
@@ -75,7 +79,7 @@ func (w *watchers) startWatches(d *Driver) {
 func (w *watchers) startWatch(
 	ctx context.Context, client *scheduler.Client, group termraft.GroupID, worker string, handleEvent func(release.Assignment),
 ) {
-	time.Sleep(watchStartInterval)
+	time.Sleep(w.startInterval)
 	w.goroutines.Go(func() {
 		started, lastEnded := map[taskOfWorker]uint64{}, release.Assignment{}
 		err := release.WatchAssignments(ctx, client, group, worker, func(event release.Assignment) {
