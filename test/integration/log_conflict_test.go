@@ -144,7 +144,12 @@ func TestEveryReplicaSaysWhyAForkedGroupHasNoLeader(t *testing.T) {
 			for _, host := range c.GetHostIDs() {
 				expectMessage(t, c.getStatus(host).Err, "recover the group")
 			}
-			expectMessage(t, c.getStatus(5).Err, "halted")
+			for _, host := range []hostID{1, 2} {
+				expectError(t, c.getStatus(host).Err, termraft.ErrHalted)
+			}
+			for _, host := range []hostID{4, 5} { // their logs conflict with no leader's
+				expectMessage(t, c.getStatus(host).Err, "no majority without its halted voters")
+			}
 		})
 	})
 }
