@@ -97,9 +97,8 @@ var protocolDefects = []defect{
 	},
 	{"resolved attempt keeps its window", "proposal/window.go", "endAttempt(a)\n\tt.proposals.releaseWindow(&a.dispatch)", "endAttempt(a)"},
 	{"fenced proposal waits for a leader", "proposal/proposal.go", "if p.mayHaveFenced &&", "if false &&"},
-	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= h.lastForward", "false"},
-	{"duplicate forward is rejected", "proposal/proposal.go", "if !h.recordForward(entry.Origin) {\n", "if !h.recordForward(entry.Origin) {\n" +
-		"raft.Send(h.Environment, from, wire.LaneData, &wire.Envelope{Group: envelope.Group}, wire.ForwardRejection{Attempt: entry.Origin})\n"},
+	{"overtaken forward is appended", "proposal/proposal.go", "id.Sequence <= window.sequence", "false"},
+	{"duplicate forward is rejected", "proposal/proposal.go", "if mayBeDuplicate {", "if mayBeDuplicate && false {"},
 	{"skipped attempt counts as lost", "proposal/window.go", " && !a.isSkipped:", ":"},
 	{
 		"re-propose on truncation", "proposal/proposal.go",

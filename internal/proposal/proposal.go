@@ -278,16 +278,17 @@ func (t *Tracker) selectForwardLane(isLarge bool) (lane wire.Lane, isReady bool)
 	return lane, isReady
 }
 
-// HandleForward appends or explicitly rejects each forwarded proposal that arrives in order. r is nil if the group cannot take them.
+// HandleForward appends or explicitly rejects each forwarded proposal, except a duplicate. r is nil if the group cannot take them.
 func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.Envelope, m wire.Forward) {
 	h.Environment.RetainData(m.Entries)
 	for i := range m.Entries {
 		entry := &m.Entries[i]
-		if !h.recordForward(entry.Origin) {
-			continue // it may be the duplicate of an appended entry, which a rejection would let its origin propose again
+		isInOrder, mayBeDuplicate := h.recordForward(entry.Origin)
+		if mayBeDuplicate {
+			continue // a rejection would let the origin propose again what this host has appended
 		}
 		reason := wire.RejectionRetry
-		if r != nil {
+		if isInOrder && r != nil {
 			if r.DeferEntry(entry, envelope.Term, from) {
 				continue
 			}
@@ -315,21 +316,28 @@ type forwardSource struct {
 	lane wire.Lane
 }
 
+// forwardWindow has the highest sequence from one forwardSource. Bit i of received is set if sequence - i has arrived.
+type forwardWindow struct{ sequence, received uint64 }
+
 // recordForward reports whether the attempt id follows all that this host has received from its boot on the current
 // lane. No other is appended, which abortOvertaken relies on.
-func (h *Host) recordForward(id wire.AttemptID) (isInOrder bool) {
+func (h *Host) recordForward(id wire.AttemptID) (isInOrder, mayBeDuplicate bool) {
 	if source := (forwardSource{id.Boot, h.Environment.FrameLane}); source != h.source || h.lastForwards == nil {
 		if h.lastForwards == nil {
-			h.lastForwards = make(map[forwardSource]uint64)
+			h.lastForwards = make(map[forwardSource]forwardWindow)
 		}
 		h.lastForwards[h.source] = h.lastForward
 		h.source, h.lastForward = source, h.lastForwards[source]
 	}
-	if id.Sequence <= h.lastForward {
-		return false
+	window := &h.lastForward
+	if id.Sequence <= window.sequence {
+		bit := uint64(1) << (window.sequence - id.Sequence) // zero outside the window
+		mayBeDuplicate = bit&^window.received == 0
+		window.received |= bit
+		return false, mayBeDuplicate
 	}
-	h.lastForward = id.Sequence
-	return true
+	*window = forwardWindow{id.Sequence, window.received<<(id.Sequence-window.sequence) | 1}
+	return true, false
 }
 
 // HandleForwardRejection ends the call of the rejected attempt, or makes it pending again.

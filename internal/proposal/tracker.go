@@ -30,11 +30,11 @@ type Host struct {
 	// Load sums the trackers' windows.
 	Load admission.HostLoad
 
-	attemptCount uint64                   // numbers the proposal attempts, read requests and redundancy checks
-	lastForwards map[forwardSource]uint64 // see recordForward
+	attemptCount uint64                          // numbers the proposal attempts, read requests and redundancy checks
+	lastForwards map[forwardSource]forwardWindow // see recordForward
 	// lastForward replaces the element of lastForwards for source, that of the latest frame.
 	source      forwardSource
-	lastForward uint64
+	lastForward forwardWindow
 	entries     []wire.Entry // scratch space
 	// delegatedEntryCount is the total length of the trackers' proposals.delegatedEntries.
 	delegatedEntryCount int
