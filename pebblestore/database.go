@@ -124,6 +124,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 	if err != nil {
 		return err
 	}
+	scaleFileSizes(settings, path)
 	d.reserve.directory = directory{fs: mountFS{FS: settings.FS, database: d, path: path, identity: identity}, path: path}
 	d.directory = directory{fs: failureFS{FS: d.reserve.directory.fs, database: d, readerOptions: new(settings.MakeReaderOptions())}, path: path}
 	settings.FS = &blobCheckingFS{d.directory.fs, &d.rewrites} // Pebble compares it, which a value of the program's filesystem may not allow

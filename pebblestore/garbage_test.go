@@ -28,6 +28,7 @@ func enableCompactions(fs pebblevfs.FS, rewriteCount *atomic.Int64) configuredFS
 	return configuredFS{fs, func(options *pebble.Options) {
 		options.MemTableSize, options.DisableAutomaticCompactions = 32<<20, false
 		options.BytesPerSync = 1 << 30 // Pebble would sync a file in memory in the middle, which it does not do on a disk
+		options.TargetFileSizes[0]++   // so that the size of the volume does not change it
 		getPolicy := options.Experimental.ValueSeparationPolicy
 		options.EventListener.BlobFileRewriteBegin = func(pebble.BlobFileRewriteInfo) { rewriteCount.Add(1) }
 		options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
@@ -343,5 +344,41 @@ func TestRepeatedFlushDoesNotCoverLaterBatches(t *testing.T) {
 		}
 		volume.capacityBytes.Store(7 << 20)
 		require.NoError(t, database.Close())
+	})
+}
+
+// A compaction frees the space of its inputs only at its end.
+func TestCompactionsOfOverwrittenValuesStaySmallerThanAnEighthOfTheVolume(t *testing.T) {
+	const capacityBytes, keyCount, commandCount = 256 << 20, 80_000, 120_000
+	runInBubble(t, func(t *testing.T) {
+		var maxOutputBytes atomic.Uint64
+		volume, random := &measuredVolume{FS: pebblevfs.NewMem()}, rand.NewChaCha8([32]byte{})
+		volume.capacityBytes.Store(capacityBytes)
+		database, err := pebblestore.Open("database", pebblestore.Options{
+			Apply: func(batch *pebblestore.Batch, entry termraft.Entry) (any, error) {
+				value := make([]byte, 900)
+				_, _ = random.Read(value)
+				return nil, batch.Set(fmt.Appendf(nil, "%09d", entry.Index*7919%keyCount), value)
+			},
+			Configure: func(options *pebble.Options) {
+				options.FS, options.MemTableSize = volume, 32<<20
+				options.EventListener = &pebble.EventListener{CompactionEnd: func(info pebble.CompactionInfo) {
+					var outputBytes uint64
+					for _, table := range info.Output.Tables {
+						outputBytes += table.Size
+					}
+					maxOutputBytes.Store(max(maxOutputBytes.Load(), outputBytes))
+				}}
+			},
+		})
+		require.NoError(t, err)
+		for index := uint64(1); index < commandCount; index += 10_000 {
+			require.NoError(t, applyIndexes(database.NewStore(1), index, 10_000), database.Flush())
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, database.Close())
+		if actual := maxOutputBytes.Load(); actual == 0 || actual > capacityBytes/8 {
+			t.Errorf("the largest compaction wrote %d bytes, expected at most %d", actual, capacityBytes/8)
+		}
 	})
 }

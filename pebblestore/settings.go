@@ -40,6 +40,21 @@ func (d *Database) getValueSeparation() pebble.ValueSeparationPolicy {
 	return policy
 }
 
+// scaleFileSizes makes the files smaller on a volume of less than 8 GiB, unless the program has chosen their size. A compaction
+// takes about 25 files, and frees their space only at its end. One that does not fit is repeated without end.
+func scaleFileSizes(settings *pebble.Options, path string) {
+	const minFileCount, minFileBytes = 256, 2 << 20
+	usage, err := settings.FS.GetDiskUsage(path)
+	if err != nil || usage.TotalBytes == 0 || settings.TargetFileSizes[0] != targetFileBytes {
+		return
+	}
+	fileBytes := int64(max(usage.TotalBytes/minFileCount, minFileBytes))
+	for level := range settings.TargetFileSizes {
+		settings.TargetFileSizes[level] = min(settings.TargetFileSizes[level], fileBytes)
+	}
+	settings.FlushSplitBytes = min(settings.FlushSplitBytes, 2*fileBytes)
+}
+
 // newSettings returns Pebble's options, which are complete but for the filesystem's wrappers, and the size of the cache of values.
 func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	memoryBytes := readMemoryLimit(os.DirFS("/"))
