@@ -80,12 +80,16 @@ var refusalCauses = [...]error{ErrOverloaded, ErrForwardLost}
 // IsRetryable reports whether the call was never appended, and whether the same call, on the same handle and with the
 // same context, can succeed later. Any [ErrNotLeader] is safe to retry on another host.
 func IsRetryable(err error) bool {
+	return findPermanentCause(err) == nil && errors.Is(err, ErrNotLeader)
+}
+
+func findPermanentCause(err error) error {
 	for _, cause := range permanentCauses {
 		if errors.Is(err, cause) {
-			return false
+			return cause
 		}
 	}
-	return errors.Is(err, ErrNotLeader)
+	return nil
 }
 
 // outcomeErrors holds the error that says what is certain, for each outcome.

@@ -71,7 +71,7 @@ func (g *Group) ReadBarrierAtAsync(index uint64) *Future {
 		return g.ReadBarrierAsync()
 	}
 	future := &Future{group: g.root}
-	g.initializeRequest(&future.request, request.KindWaitApplied).Argument = appliedIndex
+	g.initializeRequest(&future.request, request.KindRead).Argument = appliedIndex
 	return g.submit(future)
 }
 

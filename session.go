@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -71,7 +70,7 @@ func (s *Session) beginCall(ctx context.Context, evicted ClientID) (_ ClientID, 
 		if errors.Is(err, ErrNotLeader) {
 			return 0, 0, err
 		} else if err != nil { // the outcome in err is the registration's, and not the command's
-			return 0, 0, errors.Join(fmt.Errorf("%w: register a client: %s", ErrNotLeader, err.Error()), ctx.Err())
+			return 0, 0, errors.Join(fmt.Errorf("%w: register a client: %s", ErrNotLeader, err.Error()), findPermanentCause(err), ctx.Err())
 		}
 	}
 	if err := acquireSlot(ctx, s.slots[(s.lastSequence+1)%uint64(len(s.slots))]); err != nil {
@@ -97,7 +96,7 @@ func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasE
 		result, err := call()
 		if !isTransient(err) || result.Outcome == Committed || ctx.Err() != nil {
 			if result.Outcome == NotLeader && unknownErr != nil {
-				result.Outcome, err = Unknown, errors.Join(unknownErr, ctx.Err())
+				result.Outcome, err = Unknown, errors.Join(unknownErr, findPermanentCause(err), ctx.Err())
 			}
 			return result, unknownErr != nil, err
 		}
@@ -115,7 +114,7 @@ func retryCall(ctx context.Context, call func() (Result, error)) (_ Result, hasE
 func isTransient(err error) bool {
 	isCause := func(cause error) bool { return errors.Is(err, cause) }
 	isRefused := isCause(ErrClientEvicted) || isCause(ErrSequenceExpired) || isCause(ErrSequenceReused)
-	return isCause(ErrTimeout) || IsRetryable(err) || isCause(ErrOutcomeUnknown) && !isRefused && !slices.ContainsFunc(permanentCauses[:], isCause)
+	return isCause(ErrTimeout) || IsRetryable(err) || isCause(ErrOutcomeUnknown) && !isRefused && findPermanentCause(err) == nil
 }
 
 // Close unregisters the session's client, which otherwise stays until it is evicted. A later Propose registers another.

@@ -48,7 +48,8 @@ func (s *Server) ServeHTTPClients(listener net.Listener) error {
 	}
 	server := &http.Server{
 		Handler: listen.CloseExcessConnections(access.ProtectWith(checkBrowserRequest, mux)), ConnContext: s.addHTTPConnection,
-		ReadHeaderTimeout: chunkTimeout, IdleTimeout: httpTransferTimeout, ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
+		ReadHeaderTimeout: chunkTimeout, ReadTimeout: httpTransferTimeout, IdleTimeout: httpTransferTimeout,
+		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	s.mutex.Lock()
 	if s.draining.Err() != nil {
@@ -160,15 +161,13 @@ func (c *httpCall) admitRequest(request *wireRequest) (Replica, error) {
 }
 
 func (c *httpCall) admitBody(request *wireRequest) (_ Replica, err error) {
-	controller := http.NewResponseController(c.writer)
-	_ = controller.SetReadDeadline(time.Now().Add(httpTransferTimeout)) // the read fails too
 	request.data, err = io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, MaxRequestBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return Replica{}, fmt.Errorf("%w: the request body exceeds %d bytes", termraft.ErrTooLarge, MaxRequestBytes)
 	} else if err != nil {
 		return Replica{}, fmt.Errorf("%w: read the request body: %w", ErrInvalidRequest, err)
 	}
-	_ = controller.SetReadDeadline(time.Time{})
+	_ = http.NewResponseController(c.writer).SetReadDeadline(time.Time{}) // it would cancel a long call
 	return c.admitRequest(request)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -105,6 +106,10 @@ func (s *eventStream) writeText(text []byte) error {
 	if !s.hasBegun {
 		s.hasBegun = true
 		s.writer.Header().Set("Content-Type", "text/event-stream")
+		s.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back
+	}
+	if s.request.Method == http.MethodHead { // net/http discards its body, so no write would ever fail
+		return io.EOF
 	}
 	controller := http.NewResponseController(s.writer)
 	extendDeadline := func() { _ = controller.SetWriteDeadline(time.Now().Add(chunkTimeout)) } // the write fails too

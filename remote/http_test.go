@@ -208,3 +208,44 @@ func TestHTTPRefusesAnAmbiguousRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestHTTPClosesAConnectionWhoseBodyStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 1})
+		c.startHTTPServers()
+		for _, path := range []string{"1/sessions", "1/unknown", "x/read"} {
+			conn, err := c.network.Dial(t.Context(), clientAddress, getHTTPAddress(1))
+			require.NoError(t, err)
+			_, err = fmt.Fprintf(conn, "POST /v1/groups/%s HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n", path)
+			require.NoError(t, err, conn.SetReadDeadline(time.Now().Add(httpTransferTimeout+time.Second)))
+			if _, err := io.ReadAll(conn); err != nil {
+				t.Errorf("the connection of %s has ended with %v, expected the host to close it", path, err)
+			}
+			require.NoError(t, conn.Close())
+		}
+	})
+}
+
+func TestHTTPWatchOutlastsTheReadTimeout(t *testing.T) {
+	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{HostCount: 1}, func(t *testing.T, c *watchCluster) {
+		_, body := c.startHTTPServers().openResponse(1, "GET 1/events?prefix=", "")
+		go func() { _, _ = io.Copy(io.Discard, body) }()
+		time.Sleep(2 * httpTransferTimeout)
+		if count := c.GetHost(1).Stats().Watchers; count != 1 {
+			t.Errorf("the host has %d watchers, expected 1", count)
+		}
+	})
+}
+
+func TestHeadOfEventsEndsAndDisablesProxyBuffers(t *testing.T) {
+	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{HostCount: 1}, func(t *testing.T, c *watchCluster) {
+		response, err := c.startHTTPServers().client.Head("http://" + getHTTPAddress(1) + "/v1/groups/1/events?prefix=")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		time.Sleep(time.Second)
+		watcherCount, buffering := c.GetHost(1).Stats().Watchers, response.Header.Get("X-Accel-Buffering")
+		if response.StatusCode != http.StatusOK || watcherCount != 0 || buffering != "no" {
+			t.Errorf("HEAD has the status %d and X-Accel-Buffering %q, and leaves %d watchers; expected 200, no and 0", response.StatusCode, buffering, watcherCount)
+		}
+	})
+}

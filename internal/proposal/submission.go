@@ -27,7 +27,7 @@ func (t *Tracker) Submit(call *request.Request, faults *Faults) {
 		call.Abort(faults.HaltErr)
 	case faults.AssertionErr != nil && call.Kind != request.KindSnapshot:
 		call.Abort(faults.AssertionErr)
-	case call.Kind == request.KindWaitApplied:
+	case call.Kind == request.KindWaitApplied, call.Kind == request.KindRead && call.Argument != 0:
 		t.awaitIndex(readWaiter{request: call, index: call.Argument}, faults.IsStatePartial)
 	case call.Kind == request.KindSnapshot:
 		t.addOperation(call)

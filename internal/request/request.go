@@ -20,7 +20,7 @@ type Kind uint8
 // The request kinds.
 const (
 	KindPropose         Kind = iota // append Data as an entry of EntryKind
-	KindRead                        // wait until a read index is applied
+	KindRead                        // wait until a read index, or the one in Argument if that is set, is applied
 	KindWaitApplied                 // wait until the index in Argument is applied; no deadline
 	KindStepDown                    // end the leadership of the term in Fence
 	KindTransfer                    // make the host in Argument the leader

@@ -237,6 +237,12 @@ func (h *Hub) Close() {
 	for _, open := range listings {
 		open.close(request.ErrClosed)
 	}
+	// The budget refers to h until its events are evicted, and these functions refer to the replica and its state machine.
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	lineage := h.lineage
+	h.config.Source, h.config.ReadBarrier = Source{}, nil
+	h.config.GetStatus = func() (uint64, error) { return lineage, request.ErrClosed }
 }
 
 // unlockAndNotify releases h.mutex, and then notifies the watchers that have become readable.

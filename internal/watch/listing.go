@@ -69,13 +69,24 @@ func (h *Hub) runLister() {
 			if err == nil {
 				h.config.Budget.runInSlot(func() { err = h.listState(w, barrierIndex) })
 			}
-			if err != nil {
-				h.mutex.Lock()
-				h.endWatcher(w, err)
-				h.unlockAndNotify()
-				w.Close()
-			}
+			h.finishListing(w, err)
 		}
+	}
+}
+
+// finishListing ends w if err is set. It sends the notification that openListing has held back, also for an end.
+func (h *Hub) finishListing(w *Watcher, err error) {
+	h.mutex.Lock()
+	if w.listing != nil {
+		w.isNotified = false
+		w.scheduleNotification()
+	}
+	if err != nil {
+		h.endWatcher(w, err)
+	}
+	h.unlockAndNotify()
+	if err != nil {
+		w.Close()
 	}
 }
 
@@ -88,10 +99,6 @@ func (h *Hub) listState(w *Watcher, barrierIndex uint64) error {
 	}
 	if err == nil {
 		h.config.Budget.listingCount.Add(1)
-		h.mutex.Lock()
-		w.isNotified = false
-		w.scheduleNotification()
-		h.unlockAndNotify()
 	}
 	return err
 }
