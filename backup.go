@@ -114,15 +114,16 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 	info := BackupInfo{ClusterID: h.config.ClusterID, HostID: h.config.HostID, CreatedAt: time.Now().UTC()}
 	header := storage.BackupHeader{
 		ClusterID: info.ClusterID, Host: wire.HostID(info.HostID), UnixNanoseconds: info.CreatedAt.UnixNano(),
-		IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(), IsProtocol7Finalized: h.core.Registry.IsProtocol7Finalized(),
+		IsProtocol7Finalized: h.core.QueryProtocol7(ctx), IsProtocol6Finalized: h.core.Registry.IsProtocol6Finalized(),
 	}
 	groups, err := h.listBackupGroups(ctx, &options, &header)
 	if err == nil {
 		info.Complete = header.IsComplete
 		progress := &progressCounter{BackupProgress{GroupCount: len(groups)}, options.Progress}
 		err = h.core.GatherBackup(ctx, backup.Config{
-			Header:     header,
-			AllowStale: options.AllowStale,
+			Header:      header,
+			AllowStale:  options.AllowStale,
+			CheckHeader: h.core.CheckBackupFinalization,
 			HandleGroup: func(group *storage.BackupGroup) {
 				info.Groups = append(info.Groups, describeBackupGroup(group))
 				progress.finishGroup()

@@ -1,7 +1,6 @@
 package termraft
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,8 +71,10 @@ func (g *Group) MoveMember(ctx context.Context, old, replacement HostID) error {
 		if !errors.Is(err, ErrInvalidChange) {
 			return err
 		}
-		if barrierErr := g.ReadBarrier(ctx); barrierErr != nil || g.handle.GetView().Membership.Position == checked.Position {
-			return cmp.Or(barrierErr, err)
+		if barrierErr := g.ReadBarrier(ctx); barrierErr != nil { // the refusal is not final, so only its text is kept
+			return fmt.Errorf("%w; by a membership that no majority has confirmed: %s", barrierErr, err.Error())
+		} else if g.handle.GetView().Membership.Position == checked.Position {
+			return err
 		}
 	}
 }

@@ -87,6 +87,8 @@ type Config struct {
 	ElectionTimeout time.Duration
 	// HandleGroup is called for each group that is in the backup.
 	HandleGroup func(*storage.BackupGroup)
+	// CheckHeader, if set, follows the last group. Its error fails the backup.
+	CheckHeader func(context.Context, *storage.BackupHeader) error
 }
 
 // readState decodes the answer to a probe of group.

@@ -71,6 +71,9 @@ func Gather(ctx context.Context, config Config, groups []Group, output io.Writer
 		fetch = g.fetchSmallGroups(ctx, getPart(start+maxBatchGroups))
 		err = g.copyGroups(ctx, getPart(start), writer)
 	}
+	if err == nil && config.CheckHeader != nil {
+		err = config.CheckHeader(ctx, &header)
+	}
 	cancel()
 	if fetch.Wait(); err != nil {
 		writer.RecordFailure(err)

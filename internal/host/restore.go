@@ -50,8 +50,8 @@ func (h *Host) StageGroup(
 	if reader.Header.IsProtocol6Finalized {
 		err = h.RequireProtocol6(ctx)
 	}
-	if err == nil && reader.Header.IsProtocol7Finalized && !h.Registry.IsProtocol7Finalized() {
-		_, err = h.CallAgent(ctx, (*catalog.Agent).RequireProtocol7)
+	if err == nil && reader.Header.IsProtocol7Finalized {
+		err = h.requireProtocol7(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup is of a finalized cluster, whose state the previous release may not understand: %w", err)

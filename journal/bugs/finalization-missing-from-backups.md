@@ -7,6 +7,9 @@ cluster that could still be rolled back, after which that group served nothing. 
 
 **Fix.** The host state and a backup's header have a required field, so 0.5.0 refuses both untouched. `RestoreGroup` requires the finalization that the backup has.
 
-**Cost.** None.
+A second model found that a backup which overlaps the finalization had the new state under its old header. Such a backup now fails before its end. If the
+catalog is silent, only the host's own knowledge decides that.
 
-**Tests.** `TestRestoreGroupOfAProtocol7BackupIsRefusedUnderProtocol6`, `TestUpgradeFromProtocol6`.
+**Cost.** Until the finalization, a backup begins and ends with a read of the catalog, which waits an election timeout if that is down.
+
+**Tests.** `TestBackupFailsIfTheUpgradeIsFinalizedMeanwhile`, `TestRestoreGroupOfAProtocol7BackupIsRefusedUnderProtocol6`, `TestUpgradeFromProtocol6`.

@@ -6,6 +6,6 @@ Found by a model that tested membership changes. The error also advised removing
 
 **Fix.** Like the leader's refusals, it counts only if the membership is the same after a read barrier.
 
-**Cost.** That refusal now needs a majority.
+**Cost.** Without a majority the call ends after the barrier's timeout, with a retryable error that quotes the refusal.
 
 **Test.** `TestMoveMemberOnALaggingReplicaIsNotRefusedForItsOldMembership`.

@@ -2,11 +2,13 @@ package termraft_test
 
 import (
 	"bytes"
+	"sync"
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft"
 	hostcore "github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 )
 
 // The previous release cannot read a state that a program has changed since the finalization, such as the scheduler's.
@@ -49,5 +51,17 @@ func TestRestoreGroupOfAProtocol7BackupIsRefusedUnderProtocol6(t *testing.T) {
 		options := termraft.GroupRestoreOptions{AllowOtherCluster: true, TrustClock: true}
 		_, err := c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), options)
 		expectError(c.T, err, termraft.ErrUpgradeNotFinalized)
+	})
+}
+
+func TestBackupFailsIfTheUpgradeIsFinalizedMeanwhile(t *testing.T) {
+	runUnfinalizedCluster(t, func(c *directoryCluster) {
+		var backup bytes.Buffer
+		finalize := sync.OnceFunc(func() { c.checkError(c.hosts[4].FinalizeUpgrade(c.newContext())) })
+		_, err := c.hosts[1].Backup(c.newContext(), &backup, termraft.BackupOptions{Progress: func(termraft.BackupProgress) { finalize() }})
+		c.expectErrorText(err, "finalized during the backup")
+		_, err = termraft.VerifyBackup(&backup)
+		expectError(c.T, err, termraft.ErrInvalidBackup)
+		c.expectFinalization(transport.ProtocolVersion)
 	})
 }
