@@ -63,6 +63,7 @@ func checkDestructionDuringALostDisk(t *testing.T) {
 	cluster.StopHost(3)
 	cluster.ReplaceDisk(3, vfs.NewMemory())
 	require.NoError(t, cluster.GetHost(1).DestroyGroup(t.Context(), group))
+	time.Sleep(time.Minute) // so that no message of the group is left for host 3
 	cluster.StartHost(3)
 	time.Sleep(time.Minute)
 	if keyCounts := countKeysOfHosts(); keyCounts != [3]uint64{} {
