@@ -17,9 +17,9 @@ const (
 	flightRiseDivisor = 16
 )
 
-// Intake limits the proposals of all groups of a host that is short of CPU time. Windows cannot: each of many groups may
-// stay within its own limit while the host falls seconds behind, and every waiting caller then slows it further. The zero
-// value is ready for use.
+// Intake limits the proposals of all groups of a host that is short of CPU time, or whose commits queue. Windows cannot:
+// each of many groups may stay within its own limit while the host falls seconds behind, and every waiting caller then slows
+// it further. The zero value is ready for use.
 type Intake struct {
 	periodStart time.Duration
 	// takenBytes is HostLoad.takenBytes at periodStart, and bytesPerSecond the mean rate of the dispatches.
@@ -29,8 +29,10 @@ type Intake struct {
 	// time, so a limit that followed it would admit ever more callers, and keep those waits long.
 	flightSeconds        float64
 	backlog, manyCallers conditionTimer
-	// overloadedUntil is the end of the limit, unless refusals or the backlog extend it.
+	// overloadedUntil is the end of the limit for a backlog, unless that or its refusals extend it. wasBinding says that this
+	// limit was in force, and not a lower one of the commitQueue.
 	overloadedUntil time.Duration
+	wasBinding      bool
 }
 
 // Update sets the intake limit of quota. queuedBytes is the size of the calls that the loop has not yet taken.
@@ -59,14 +61,20 @@ func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, lo
 		int(quota.Bytes.Load()) > flightBytes+2*allowedBytes
 	isBacklogLasting := i.backlog.update(now, hasBacklog, burstDuration)
 	areCallersLasting := i.manyCallers.update(now, hasManyCallers, electionTimeout/queueingDelayDivisor)
-	if takeFlag(&quota.hasIntakeRefusal) || isBacklogLasting || areCallersLasting {
+	hasRefusal := takeFlag(&quota.hasIntakeRefusal)
+	if hasRefusal && i.wasBinding || isBacklogLasting || areCallersLasting {
 		i.overloadedUntil = now + burstDuration
 	}
-	if now < i.overloadedUntil {
-		quota.setIntakeLimit(min(flightBytes, load.usedBytes) + allowedBytes)
-	} else {
-		quota.setIntakeLimit(0)
+	limitBytes := load.commits.finishPeriod(now, elapsed, electionTimeout, hasRefusal)
+	if limitBytes != 0 { // with room for only one large call, the disks would be idle until the next arrives
+		limitBytes += int(quota.largestBytes.Load()) / 2
 	}
+	backlogLimitBytes := min(flightBytes, load.usedBytes) + allowedBytes
+	if i.wasBinding = now < i.overloadedUntil && (limitBytes == 0 || backlogLimitBytes < limitBytes); i.wasBinding {
+		limitBytes = backlogLimitBytes
+	}
+	storeFlag(&quota.isIntakeForCommits, now >= i.overloadedUntil && limitBytes != 0)
+	quota.setIntakeLimit(limitBytes)
 }
 
 // conditionTimer holds the first of the consecutive times at which a condition was true, or zero.
@@ -88,6 +96,7 @@ func (h *HostQuota) setIntakeLimit(limitBytes int) {
 		return
 	}
 	h.intakeLimitBytes.Store(int64(limitBytes))
+	h.largestBytes.Store(h.largestBytes.Load() * (intakePeriodDivisor - 1) / intakePeriodDivisor)
 	for priority := range h.refusedBytes {
 		peak := &h.refusedBytes[priority]
 		peak.Store(min(peak.Load()*3/4, int64(limitBytes)))
@@ -99,9 +108,13 @@ func (h *HostQuota) setIntakeLimit(limitBytes int) {
 func (h *HostQuota) checkIntake(limitBytes int, priority request.Priority, ownBytes, size int, isSmallCaller bool) bool {
 	totalBytes, peak := int(h.usage.intakeBytes[priority].Load()), &h.refusedBytes[priority]
 	// After the limit has fallen, there is no free room until the large groups have drained.
-	peakBytes := int(peak.Load())
+	peakBytes, largestBytes := int(peak.Load()), int(h.largestBytes.Load())
+	if size > largestBytes && size > initialWindowBytes {
+		h.largestBytes.Store(int64(size))
+	}
 	isSmall := ownBytes+size <= peakBytes/4 && totalBytes < max(limitBytes, peakBytes)+limitBytes/4 ||
-		isSmallCaller && totalBytes < limitBytes+limitBytes/4
+		isSmallCaller && totalBytes < limitBytes+limitBytes/4 ||
+		ownBytes+size <= largestBytes/4 && totalBytes < limitBytes+limitBytes/4+largestBytes // one call can exceed the limit by its size
 	if isSmall || isWithinShare(limitBytes, max(int(h.GroupCount.Load()), 1), totalBytes, ownBytes, size) {
 		return true
 	}

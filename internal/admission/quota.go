@@ -4,8 +4,8 @@
 // finishes within a target latency, whichever stage is slowest. Further proposals wait in a FairQueue. While they keep
 // waiting, the window also limits the group's Quota, so that callers are refused before anything is allocated for them.
 // That limit always admits more than the window dispatches, so refusals never lower the rate of commits. Intake sets a
-// second limit, for all groups of a host that is short of CPU time. Both limits refuse their largest user first.
-// See journal/admission.md and journal/priorities.md.
+// second limit, for all groups of a host that is short of CPU time, or whose commits queue. Both limits refuse their largest
+// user first. See journal/admission.md, journal/commit-queue.md and journal/priorities.md.
 package admission
 
 import (
@@ -41,8 +41,12 @@ type HostQuota struct {
 	// intakeLimitBytes, unless it is zero, limits each element of usage.intakeBytes.
 	intakeLimitBytes atomic.Int64
 	hasIntakeRefusal atomic.Bool
+	// isIntakeForCommits says that the commitQueue has set that limit. Calls that wait for a leader add nothing to that queue.
+	isIntakeForCommits atomic.Bool
 	// refusedBytes is, for each priority, the recent peak of the usage.intakeBytes with which a group has been refused.
 	refusedBytes [request.PriorityCount]atomic.Int64
+	// largestBytes is the recent peak of the sizes above initialWindowBytes that the intake limit has checked.
+	largestBytes atomic.Int64
 }
 
 // usage holds the counters that a group and its host both have.
@@ -68,7 +72,11 @@ type GroupQuota struct {
 	shares             atomic.Pointer[callerShares]
 	hasFailedProposal  atomic.Bool
 	hasRefusedProposal atomic.Bool
+	isLeaderless       atomic.Bool
 }
+
+// SetLeaderless records whether the group's proposals wait for a leader. Only the loop calls it.
+func (q *GroupQuota) SetLeaderless(isLeaderless bool) { storeFlag(&q.isLeaderless, isLeaderless) }
 
 // SetLimit limits the bytes of the group's proposals, or lifts the limit if limitBytes is zero. Only the loop calls it.
 func (q *GroupQuota) SetLimit(limitBytes int) {
@@ -131,7 +139,7 @@ func (q *GroupQuota) checkLimits(priority request.Priority, caller request.Calle
 		hasRoom, isSmallCaller = q.shares.Load().checkShare(limit, priority, caller, size)
 	}
 	host := q.Host
-	if limit := int(host.intakeLimitBytes.Load()); limit != 0 {
+	if limit := int(host.intakeLimitBytes.Load()); limit != 0 && (!q.isLeaderless.Load() || !host.isIntakeForCommits.Load()) {
 		charges |= chargeIntakeLimit
 		hasRoom = hasRoom && host.checkIntake(limit, priority, int(q.usage.intakeBytes[priority].Load()), size, isSmallCaller)
 	}
@@ -199,11 +207,13 @@ func (q *GroupQuota) TakeFailure() bool { return q.hasFailedProposal.Swap(false)
 // TakeRefusal reports whether a proposal has been refused since the previous call.
 func (q *GroupQuota) TakeRefusal() bool { return takeFlag(&q.hasRefusedProposal) }
 
-// setFlag and takeFlag write only to change flag, so that the cores keep sharing its cache line.
-func setFlag(flag *atomic.Bool) {
-	if !flag.Load() {
-		flag.Store(true)
+// storeFlag, setFlag and takeFlag write only to change flag, so that the cores keep sharing its cache line.
+func storeFlag(flag *atomic.Bool, value bool) {
+	if flag.Load() != value {
+		flag.Store(value)
 	}
 }
+
+func setFlag(flag *atomic.Bool) { storeFlag(flag, true) }
 
 func takeFlag(flag *atomic.Bool) bool { return flag.Load() && flag.Swap(false) }

@@ -35,6 +35,7 @@ type HostLoad struct {
 	// LogBytes counts the bytes that the host has passed to its log, for all groups and origins.
 	LogBytes int
 	ceiling  ceiling
+	commits  commitQueue
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.
@@ -80,6 +81,8 @@ type Completion struct {
 	// BaseLatency estimates the CommitLatency that the links and disks allow without a queue. FixedLatency is the part
 	// of it that is known not to grow with the work.
 	BaseLatency, FixedLatency time.Duration
+	// WriteTime is the recent duration of the host's own log writes.
+	WriteTime time.Duration
 	// IsUpperBound says that the state machine may have finished much earlier, without waking the loop.
 	IsUpperBound bool
 	// HasBacklog says that proposals are waiting for the window, and HasRefusal that the quota has refused one since the
@@ -87,8 +90,10 @@ type Completion struct {
 	HasBacklog, HasRefusal bool
 	// FollowsElection says that the term in which the previously completed proposal was dispatched has ended.
 	FollowsElection bool
-	// Size is the proposal's argument of Take.
-	Size int
+	// SpansElection says that the term in which this one was dispatched has ended.
+	SpansElection bool
+	// Size is the proposal's argument of Take, and AppliedBytes the sum of those that were applied with it.
+	Size, AppliedBytes int
 	// Index is the proposal's, and HasOtherGroups says that its group shares the host.
 	Index          uint64
 	HasOtherGroups bool
@@ -171,6 +176,7 @@ func (w *Window) Complete(now, electionTimeout time.Duration, c Completion) {
 	w.hostLimitBytes = float64(c.Usage.HostBytes) * hostGain
 	w.recordDemand(now, electionTimeout, &c)
 	w.Host.recordCompletion(now, electionTimeout, &c, w.highBytes)
+	w.Host.commits.recordCompletion(&c)
 }
 
 // target is the latency that a window aims for. It includes the queueing delay and Completion.FixedLatency.

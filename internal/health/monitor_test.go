@@ -81,3 +81,23 @@ func TestPeersWithoutGroupsAreNoReference(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowWriteOfAUsualSizeMeasuresTheSyncTime(t *testing.T) {
+	for size, expected := range map[int]time.Duration{300 << 10: 200 * time.Millisecond, 8 << 20: 2 * time.Millisecond} {
+		monitor := NewMonitor(0, time.Second)
+		monitor.RecordWrite(2*time.Millisecond, 100)
+		monitor.RecordWrite(3*time.Millisecond, 200<<10)
+		if monitor.RecordWrite(200*time.Millisecond, size); monitor.GetSyncTime() != expected {
+			t.Errorf("the sync time is %v after a slow write of %d bytes, expected %v", monitor.GetSyncTime(), size, expected)
+		}
+	}
+}
+
+func TestWriteBehindALongOneDoesNotMeasureTheSyncTime(t *testing.T) {
+	monitor := NewMonitor(0, time.Second)
+	monitor.RecordWrite(2*time.Millisecond, 100)
+	monitor.RecordWrite(300*time.Millisecond, 4<<20)
+	if monitor.RecordWrite(300*time.Millisecond, 100); monitor.GetSyncTime() != 2*time.Millisecond {
+		t.Errorf("the sync time is %v, expected 2ms", monitor.GetSyncTime())
+	}
+}

@@ -8,6 +8,8 @@ const (
 	// maxBaseWriteTime is for a disk that is short of bandwidth, whose writes get longer with the work that is
 	// admitted.
 	maxBaseWriteTime = timing.ET / 4
+	// A write that takes minSlowWriteTime, with about the size of one that took maxFastWriteTime, is not slow for its size.
+	maxFastWriteTime, minSlowWriteTime = timing.ET / 256, timing.ET / 16
 	// maxUnawaitedProbeDelay omits the later probes of a peer that no call awaits. Heartbeats detect its failure about
 	// as soon.
 	maxUnawaitedProbeDelay = timing.ET / 2

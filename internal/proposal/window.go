@@ -11,6 +11,7 @@ import (
 // housekeeping flushes t again.
 func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPending bool)) {
 	p := &t.proposals
+	t.group.Quota.SetLeaderless(false)
 	t.refuseLateProposals()
 	stallLimit := math.MaxInt
 	if committed := p.committed.GetItems(); len(committed) > 0 {
@@ -151,7 +152,9 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	e := t.host.Environment
 	p := &t.proposals
 	applied := p.committed.GetItems()[:count]
+	appliedBytes := 0
 	for i := range applied {
+		appliedBytes += int(applied[i].size)
 		p.releaseWindow(&applied[i].dispatch)
 		if !applied[i].isWeak {
 			applied[i].request.Release()
@@ -171,6 +174,7 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 		BaseLatency: networkTime + 2*sample.BaseWriteTime, FixedLatency: networkTime + 2*t.host.Monitor.GetSyncTime(),
 		IsUpperBound: isUpperBound, HasRefusal: t.group.Quota.TakeRefusal(),
 		FollowsElection: p.appliedTerm != t.raft.GetTerm(), Index: last.index, HasOtherGroups: e.GroupCount > 1,
+		SpansElection: last.term != t.raft.GetTerm(), AppliedBytes: appliedBytes, WriteTime: sample.WriteTime,
 	}
 	p.window.Complete(e.Now, e.ElectionTimeout, completion)
 	p.appliedTerm = last.term
@@ -183,6 +187,7 @@ func (t *Tracker) MaintainWindow() {
 	e := t.host.Environment
 	p := &t.proposals
 	p.isBlocked = p.isBlocked && p.hasPending()
+	t.group.Quota.SetLeaderless(!t.raft.IsLeader() && t.raft.GetLeaderLink() == nil)
 	p.window.Maintain(e.Now, e.ElectionTimeout, p.isBlocked, t.host.Monitor.GetSample().IsSaturated)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
 	t.refuseLateProposals()

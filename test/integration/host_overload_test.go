@@ -1,0 +1,213 @@
+package termraft_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
+)
+
+// One entry of floodEntryBytes from each of three hosts, in each group, is over 4 s of work at floodCapacity bytes a second.
+const floodGroupCount, floodEntryBytes, floodCapacity = 200, 64 << 10, 8 << 20
+
+func limitDiskBandwidth(config *termraft.Config) {
+	device := volume.NewVirtual(volume.Config{SyncDuration: time.Millisecond, BytesPerSecond: floodCapacity})
+	config.FS = diskfault.MountVolume(config.FS, device)
+}
+
+// callStream describes the proposals that all hosts together make in random groups.
+type callStream struct {
+	callsPerSecond        float64
+	size                  int
+	priority              termraft.Priority
+	firstGroup, lastGroup groupID
+}
+
+type streamCounts struct{ committedCount, refusedCount, failedCount int }
+
+// streamLoad counts the outcomes of one callStream by the second in which the calls have started.
+type streamLoad struct {
+	mutex   sync.Mutex
+	seconds []streamCounts
+}
+
+// addStream runs s for secondCount seconds.
+func (l *load) addStream(s callStream, secondCount int) *streamLoad {
+	stream, startedAt := &streamLoad{seconds: make([]streamCounts, secondCount)}, time.Now()
+	random, hosts := rand.New(rand.NewPCG(uint64(s.size), uint64(s.priority))), l.fixture.GetHostIDs()
+	l.goroutines.Go(func() {
+		for second := 0; second < secondCount; second = int(time.Since(startedAt) / time.Second) {
+			host, id := hosts[random.IntN(len(hosts))], s.firstGroup+groupID(random.IntN(int(s.lastGroup-s.firstGroup)+1))
+			if group := l.fixture.GetGroup(host, id); group != nil {
+				future := group.WithOptions(termraft.CallOptions{Priority: s.priority}).ProposeAsync(newPayload(s.size))
+				l.goroutines.Go(func() { stream.recordResult(second, future) })
+			}
+			time.Sleep(time.Duration(random.ExpFloat64() / s.callsPerSecond * float64(time.Second)))
+		}
+	})
+	return stream
+}
+
+func (s *streamLoad) recordResult(second int, future *termraft.Future) {
+	result, err := future.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch counts := &s.seconds[second]; {
+	case err == nil:
+		counts.committedCount++
+	case result.Outcome == termraft.NotLeader && errors.Is(err, termraft.ErrOverloaded):
+		counts.refusedCount++
+	default:
+		counts.failedCount++
+	}
+}
+
+// sumFrom adds the counts from firstSecond on. The load must have stopped.
+func (s *streamLoad) sumFrom(firstSecond int) (sum streamCounts) {
+	for _, counts := range s.seconds[firstSecond:] {
+		sum.committedCount += counts.committedCount
+		sum.refusedCount += counts.refusedCount
+		sum.failedCount += counts.failedCount
+	}
+	return sum
+}
+
+func (s *streamLoad) expectCommits(t *testing.T, name string, firstSecond, minPercent int) {
+	t.Helper()
+	sum := s.sumFrom(firstSecond)
+	expectTrue(t, sum.committedCount > 0 && 100*sum.committedCount >= minPercent*(sum.committedCount+sum.refusedCount+sum.failedCount),
+		"the %s calls of each second are %v (committed, refused, failed), expected %d%% to commit from second %d on", name, s.seconds, minPercent, firstSecond)
+}
+
+func (c *fixture) waitForAllLeaders() {
+	for group := range groupID(c.options.groupCount) {
+		c.WaitForLeader(group + 1)
+	}
+}
+
+func TestFloodOfManyGroupsIsRefusedAndKeepsTheCapacity(t *testing.T) {
+	const measuredSeconds, recoverySeconds = 4, 5
+	for name, test := range map[string]struct {
+		configure  func(*termraft.Config)
+		loadFactor float64
+		size       int
+		// onsetSeconds is for the work that the hosts admit before they see its commits. One batch of the log takes 0.5 s.
+		onsetSeconds int
+	}{
+		"disks, twice the capacity":      {limitDiskBandwidth, 2, floodEntryBytes, 3},
+		"disks, five times the capacity": {limitDiskBandwidth, 5, floodEntryBytes, 8},
+		"disks, large entries":           {limitDiskBandwidth, 2, 8 * floodEntryBytes, 3},
+		"links":                          {limitFollowerBandwidth(floodCapacity), 3, floodEntryBytes, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, options{groupCount: floodGroupCount, configure: test.configure}, func(t *testing.T, c *fixture) {
+				c.waitForAllLeaders()
+				onsetSeconds, floodSeconds := test.onsetSeconds, test.onsetSeconds+measuredSeconds
+				l, entryRate := c.newLoad(), floodCapacity/float64(test.size)
+				small := l.addStream(callStream{100, 128, termraft.PriorityNormal, 1, floodGroupCount}, floodSeconds+recoverySeconds)
+				high := l.addStream(callStream{100, 128, termraft.PriorityHigh, 1, floodGroupCount}, floodSeconds+recoverySeconds)
+				flood := l.addStream(callStream{test.loadFactor * entryRate, test.size, termraft.PriorityNormal, 1, floodGroupCount}, floodSeconds)
+				time.Sleep(time.Duration(floodSeconds) * time.Second)
+				after := l.addStream(callStream{entryRate / 4, test.size, termraft.PriorityNormal, 1, floodGroupCount}, recoverySeconds+2)
+				l.stop()
+				sum := flood.sumFrom(onsetSeconds)
+				expectTrue(t, sum.failedCount <= sum.committedCount/50 && float64(sum.committedCount) >= 0.75*entryRate*measuredSeconds,
+					"the flood's calls of each second are %v (committed, refused, failed), expected %.0f commits and refusals", flood.seconds, entryRate)
+				high.expectCommits(t, "high", onsetSeconds, 99)
+				small.expectCommits(t, "small", onsetSeconds, 90)
+				after.expectCommits(t, "later", recoverySeconds, 100)
+			})
+		})
+	}
+}
+
+// Each case has far more bytes in flight than the floor of the intake limit, for longer than its least target latency.
+// A group's window refuses a few calls too.
+func TestLatencyWithoutAQueueIsNoOverload(t *testing.T) {
+	delaySyncs := func(delay time.Duration, hosts ...hostID) func(*fixture) {
+		return func(c *fixture) {
+			for _, host := range hosts {
+				c.delaySyncs(host, delay)
+			}
+		}
+	}
+	stallDisks := func(c *fixture) {
+		for _, host := range c.GetHostIDs() {
+			c.StallDisk(host)
+			time.AfterFunc(electionTimeout/2, func() { c.RepairDisk(host) })
+		}
+	}
+	for name, test := range map[string]struct {
+		configure   func(*termraft.Config)
+		injectFault func(*fixture)
+		size        int
+	}{
+		"long links":                 {addDelay(150 * time.Millisecond), func(*fixture) {}, 16 << 10},
+		"slow syncs":                 {nil, delaySyncs(electionTimeout/5, 1, 2, 3), 16 << 10},
+		"slow syncs on other hosts":  {nil, delaySyncs(electionTimeout/6, 2, 3), 16 << 10},
+		"a stall of all disks":       {nil, stallDisks, 16 << 10},
+		"slow syncs of large writes": {nil, delaySyncs(electionTimeout/6, 1, 2, 3), 40 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, options{groupCount: floodGroupCount, configure: test.configure}, func(t *testing.T, c *fixture) {
+				c.waitForAllLeaders()
+				l := c.newLoad()
+				stream := l.addStream(callStream{250, test.size, termraft.PriorityNormal, 1, floodGroupCount}, 6)
+				time.Sleep(time.Second)
+				test.injectFault(c)
+				l.stop()
+				stream.expectCommits(t, "ordinary", 0, 98)
+			})
+		})
+	}
+}
+
+// The calls of the groups without a majority wait until their deadline, and would fill the intake limit for good.
+func TestGroupsWithoutAMajorityDoNotProlongAnOverload(t *testing.T) {
+	runCluster(t, options{groupCount: floodGroupCount, configure: limitDiskBandwidth}, func(t *testing.T, c *fixture) {
+		const lastStuckGroup, entryRate = floodGroupCount / 2, floodCapacity / floodEntryBytes
+		c.waitForAllLeaders()
+		for group := range groupID(lastStuckGroup) {
+			requireNoError(t, c.GetGroup(2, group+1).Stop(t.Context()))
+			requireNoError(t, c.GetGroup(3, group+1).Stop(t.Context()))
+		}
+		l := c.newLoad()
+		l.addStream(callStream{3 * entryRate, floodEntryBytes + 1, termraft.PriorityNormal, 1, lastStuckGroup}, 15)
+		flood := l.addStream(callStream{2 * entryRate, floodEntryBytes, termraft.PriorityNormal, lastStuckGroup + 1, floodGroupCount}, 8)
+		time.Sleep(8 * time.Second)
+		after := l.addStream(callStream{entryRate / 2, floodEntryBytes, termraft.PriorityNormal, lastStuckGroup + 1, floodGroupCount}, 7)
+		l.stop()
+		expectTrue(t, flood.sumFrom(3).committedCount > 5*entryRate*3/4,
+			"the flood's calls of each second are %v (committed, refused, failed), expected %d commits", flood.seconds, entryRate)
+		after.expectCommits(t, "later", 5, 100)
+	})
+}
+
+func addDelay(delay time.Duration) func(*termraft.Config) {
+	getDelay := func() time.Duration { return delay }
+	return wrapConnections(func(conn net.Conn, _, _ hostID) net.Conn {
+		return netfault.AddDelays(conn, getDelay, getDelay)
+	})
+}
+
+// The hosts limit their intake only once they have seen late commits.
+func TestOnsetOfAFloodFailsNoHighCall(t *testing.T) {
+	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: floodGroupCount, configure: limitDiskBandwidth}, func(t *testing.T, c *fixture) {
+			c.waitForAllLeaders()
+			l := c.newLoad()
+			high := l.addStream(callStream{100, 128, termraft.PriorityHigh, 1, floodGroupCount}, 2)
+			l.addStream(callStream{5 * floodCapacity / floodEntryBytes, floodEntryBytes, termraft.PriorityNormal, 1, floodGroupCount}, 2)
+			l.stop()
+			high.expectCommits(t, "high", 0, 99)
+		})
+	})
+}
