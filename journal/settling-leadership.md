@@ -46,9 +46,12 @@ Times are in ms.
 | Case | 0.5.0, one run | Now |
 |---|---|---|
 | A job computes for 3 s: elections in 50 s; cancelled runs | 655; 8 | 2; 0 |
-| The leader of a hot group loses a third of its time: p99 from 6 s later | 46, and no handover | 10, 23 |
-| A starved host, and pauses of two others: the groups that it wins; the longest call | 145; 2,144 | 27; 367 |
-| A starved host, and jitter on the others: the same | 111; 2,902 | 60; 425 |
+| The leader of a hot group loses a third of its time: p99 from 6 s later | 46, and no handover | 10, 23, 12 |
+| A starved host, and pauses of two others: the groups that it wins; the longest call | 145; 2,144 | 27; 367. 22; 288. 40; 621 |
+| A starved host, and jitter on the others: the same | 111; 2,902 | 60; 425. 19; 132. 74; 1,297 |
+
+The last run of each starved host is of a build whose probation advances during the final 3 s in which a host is recovering. That met a test's bound of
+4.5 s for a first return, but a first probation of 1.5 s can then be over before the host is normal: it got 52 groups at once.
 
 ## Not solved
 

@@ -181,11 +181,13 @@ func TestSlowHostHandsFewGroupsToOneOnProbation(t *testing.T) {
 	runScript(t, settings, 2, func(s *script) {
 		s.startClients()
 		s.runFor(5 * electionTimeout)
-		s.imposeCPUQuota(2, 3*time.Second)
-		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
+		for range 3 { // each relapse lengthens the probation
+			s.imposeCPUQuota(2, 3*time.Second)
+			s.waitUntil(3*time.Second, "the verdict", func() bool { return s.getImpairment(2) != "" })
+			s.waitUntil(20*time.Second, "the end of the verdict", func() bool { return s.getImpairment(2) == "" })
+		}
 		s.getHost(3).process.PostEvent(loop.SetRestarting{IsRestarting: true})
-		s.waitUntil(10*time.Second, "the end of the verdict", func() bool { return s.getImpairment(2) == "" })
-		s.delayDisk(s.getHost(1), 3*time.Second)
+		s.delayRoutes(s.getHost(1), 3*time.Second)
 		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(1).Leaders.Load() <= 1 }) // one is pinned
 		s.require(s.getStats(2).Leaders.Load() < 10, "host 2 leads %d groups", s.getStats(2).Leaders.Load())
 	})
