@@ -18,6 +18,8 @@ type Database interface {
 type checkpoint struct {
 	snapshot wire.Snapshot
 	header   []byte
+	// appendedBytes is task.SaveSnapshot.AppendedBytes at the index of snapshot.
+	appendedBytes uint64
 }
 
 // readDatabase reads the label even if the index is unreadable, for CheckOwner.
@@ -73,9 +75,9 @@ func (m *Machine) syncDatabase() (durableIndex uint64, err error) {
 	return durableIndex, err
 }
 
-// selectCheckpoint returns the sessions of a checkpoint whose commands end by durableIndex, and updates snapshot to
+// selectCheckpoint returns the sessions of a checkpoint whose commands end by durableIndex, and updates work to
 // describe it. Sessions cannot be rewound, so for a database that syncs with a lag it keeps one for a later call.
-func (m *Machine) selectCheckpoint(snapshot *wire.Snapshot, durableIndex uint64) (header []byte, err error) {
+func (m *Machine) selectCheckpoint(work *task.SaveSnapshot, durableIndex uint64) (header []byte, err error) {
 	earlier := m.checkpoint
 	if earlier != nil && earlier.snapshot.GetCommandIndex() > durableIndex {
 		return nil, task.ErrDatabaseBehind
@@ -85,12 +87,12 @@ func (m *Machine) selectCheckpoint(snapshot *wire.Snapshot, durableIndex uint64)
 		m.checkpoint = nil
 		return header, nil
 	}
-	m.checkpoint = &checkpoint{snapshot: *snapshot, header: header}
+	m.checkpoint = &checkpoint{snapshot: work.Snapshot, header: header, appendedBytes: work.AppendedBytes}
 	if earlier == nil {
 		return nil, task.ErrDatabaseBehind
 	}
-	earlier.snapshot.File = snapshot.File
-	*snapshot = earlier.snapshot
+	earlier.snapshot.File = work.Snapshot.File
+	work.Snapshot, work.AppendedBytes = earlier.snapshot, earlier.appendedBytes
 	return earlier.header, nil
 }
 

@@ -62,7 +62,7 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 			return nil, err
 		}
 		if work.Snapshot.IsCheckpoint {
-			header, err := m.selectCheckpoint(&work.Snapshot, durableIndex)
+			header, err := m.selectCheckpoint(work, durableIndex)
 			return bytes.NewReader(header), err
 		}
 	}

@@ -66,8 +66,9 @@ type SaveSnapshot struct {
 	IsLimitedToSpareSpace bool
 	CreditBytes           int64
 
-	// The remaining fields record the state of the loop at the start of the task. Workers leave them alone.
+	// AppendedBytes is raft.GetAppendedBytes at the index of Snapshot. A worker that selects an earlier checkpoint replaces both.
 	AppendedBytes uint64
+	// RepairsDamage records the state of the loop at the start of the task.
 	RepairsDamage bool
 }
 
