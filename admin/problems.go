@@ -163,6 +163,7 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 	}
 	addFinding(replica.IsAtRisk(), ProblemAtRisk, "Groups led by this host would not survive one more failure")
 	addFinding(replica.Recovering, ProblemRecovering, "This host's data was lost, damaged, rolled back or copied")
+	addFinding(isSoleVoterAwaitingLearner(replica.Members), ProblemRecovering, "Writes have one copy until a learner becomes the second voter")
 	addFinding(replica.ApplyLag >= laggingEntryCount, ProblemLagging, "This host's state machine is behind its log")
 	addFinding(isApplyBottleneck(row.applyUtilization), ProblemSlowApply, "This host "+slowApplyPredicate)
 	for i, member := range replica.Members {
@@ -189,6 +190,19 @@ func (b *statusBuilder) diagnoseReplica(row *groupRow) (findings []finding) {
 		}
 	}
 	return findings
+}
+
+// isSoleVoterAwaitingLearner reports whether members has one voter and a learner that will be another, as after a recovery.
+func isSoleVoterAwaitingLearner(members []termraft.Member) bool {
+	voterCount, hasLearner := 0, false
+	for _, member := range members {
+		if member.Voter {
+			voterCount++
+		} else if !member.NonVoter && member.Replaces == 0 {
+			hasLearner = true
+		}
+	}
+	return voterCount == 1 && hasLearner
 }
 
 // isMembershipUnconfirmed reports whether the program has started a replica that this host had deleted, as after a move,

@@ -292,3 +292,21 @@ func TestHostIsUnhealthyUntilOnUnknownGroupHasBeenAskedForItsStoredGroups(t *tes
 		}
 	})
 }
+
+func TestSoleVoterIsUnhealthyUntilItsLearnerVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := diagnosistest.StartCluster(t, 3, 1)
+		host := cluster.GetHost(1)
+		expectSuccess(t, host, "remove-member?groups=1&host=2&wait=true", "[1]")
+		expectSuccess(t, host, "remove-member?groups=1&host=3&wait=true", "[1]")
+		waitForProblems(t, cluster, 1, "")
+		cluster.IsolateHost(2)
+		expectSuccess(t, host, "add-member?groups=1&host=2", "[1]")
+		if status := fetchStatus(t, host, ""); status.Healthy || formatProblems(&status) != "recovering:1 learner:1" {
+			t.Fatalf("the problems are %+v, expected a warning of the single copy", status.Problems)
+		}
+		cluster.HealNetwork()
+		waitForProblems(t, cluster, 1, "")
+		expectMembers(t, host, 1, "[1 2]")
+	})
+}
