@@ -24,15 +24,12 @@ as `chown -R` does. [Waiting for every member was built](bugs/unwitnessed-rollba
 
 Test: `TestRollbackOfOneVolumeLosesNoCommittedEntry`.
 
-## Conflicts after that rollback that nobody reports: one impossible, one open
+## Conflicts after that rollback that nobody reports: one impossible, one narrowed
 
 - **The witness did not know that its entry was committed: impossible.** Host 3 leads, and host 1 stores its entry. (a) Host 3 crashes before it has stored the entry itself.
   (b) It commits the entry, tells only its caller, and is rolled back. Host 1 has the same log in both, and must give the entry up for a later leader's in (a).
-- **The conflict lies in terms that the leader has compacted and forgotten: open.** The witness installs a snapshot, and its copy of the entry is gone
-  without a report. Storing the start of every term for good would detect it, at about 20 bytes for each election in every snapshot of the group.
-  The group has lost the entry by then, so a fix would only save the last copy for an operator.
-
-Test of the second: `TestWitnessOfARollbackKeepsItsEntryBesideACompactedLog`.
+- **The conflict lies in terms that the leader has compacted: narrowed.** [The group now keeps the starts that a member may lack](bugs/snapshot-overwrites-a-conflict.md),
+  so the witness halts and keeps its entry. It still installs the snapshot after more than 256 terms of absence, or if it was removed from the group meanwhile.
 
 ## Hosts that are named as lost, and are only cut off: requested, and impossible
 
@@ -93,6 +90,9 @@ Test: `TestGroupThatHasMovedToASkippedHostDoesNotServeTwice`.
   has those terms, but the operator has stated nothing false, because neither command takes `--used-term`. A fix makes `catalog rebuild` require one of the two flags, which breaks
   every caller of `RebuildCatalog`. The same holds for the terms of a `recover` of which no survivor of the rebuild has heard.
 
+  No fix works without such a statement. Host 1 is down, and (a) nothing happens, or (b) `restore-group --used-term --skip-hosts 1` runs. The other hosts are
+  then lost, and host 1 has the same disk in both. A required flag would therefore only turn this case into the first one. It was not built.
+
 Tests: `TestRestoreWithTrustClockExceedsTheTermsOfOneWhoseClockWasAhead`, `TestSuccessorOfAForgottenGroupExceedsTheUsedTermOfItsRestore`.
 
 ## `groups destroy --force` beside a disconnected majority: requested, and impossible
@@ -107,8 +107,8 @@ Test: `TestGroupThatIsDestroyedByForceAcknowledgesNoWrite`.
 `recover`, `accept-loss`, `restore`, `restore-group`, `--last-index` and `backup --allow-stale` exist to continue without some entries. Nothing can count those:
 the survivor's disk, or the backup, is the same whether the lost hosts committed no further entry or a million. The commands name the last index that is kept.
 
-**Open:** after `recover`, a group has one voter until its learners have caught up, and `status --wait healthy` reports no problem for a learner. A write in that
-time is on a majority of the voters, as promised, and is lost with the survivor's disk. The runbook ends with `--wait ready`, which covers it.
+After `recover`, a group has one voter until its learners have caught up. A write in that time is on a majority of the voters, as promised, and is
+lost with the survivor's disk. [`status --wait healthy` now waits for the second voter](bugs/healthy-with-one-copy.md).
 
 Test: `TestRecoveryLosesNoEntryThatOnlyTheLostHostsHad`.
 

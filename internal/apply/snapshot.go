@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -66,6 +67,7 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 			return bytes.NewReader(header), err
 		}
 	}
+	m.recordCommandStart(&work.Snapshot)
 	view, err := m.openStateView(m.sessions.EncodeHeader())
 	if err != nil {
 		return nil, err
@@ -131,14 +133,17 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 		m.halt(err)
 		return err
 	}
-	if !work.KeepsState || work.TermStart.ID != 0 { // otherwise the database's own tag may still apply
-		if err := m.setTag(work.TermStart); err != nil {
-			return err
-		}
-	}
 	if work.KeepsState {
-		return nil
+		if work.TermStart.ID == 0 { // the database's own tag may still apply
+			return nil
+		}
+		return m.setTag(work.TermStart)
 	}
+	// A replica forgets the terms without a command, and could then not tell their tags from those of a copy of the cluster.
+	if err := m.setTag(cmp.Or(work.CommandStart, work.TermStart)); err != nil {
+		return err
+	}
+	m.commandStart = work.CommandStart
 	m.resumeIndex = 0
 	m.commandIndex = work.Snapshot.GetCommandIndex()
 	m.checkpoint = nil
@@ -154,6 +159,9 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 	if err == nil {
 		m.checkRestoredTag()
 		err = m.storeLabel(work.Snapshot.Membership.Lineage)
+	}
+	if err == nil && work.CommandStart.ID != 0 {
+		err = m.setTag(work.TermStart)
 	}
 	return err
 }

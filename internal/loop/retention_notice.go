@@ -39,12 +39,20 @@ func (r *replica) getStoredIndex(host wire.HostID) uint64 {
 	return r.raft.GetCommit()
 }
 
-// announceReplicatedIndex is called on the leader of a database.
-func (l *Loop) announceReplicatedIndex(r *replica) {
-	facts, notice := &r.machine.retention, wire.RetentionNotice{Index: r.raft.GetCommit()}
+// computeReplicatedIndex returns the last index that the leader r knows every member to have stored.
+func (r *replica) computeReplicatedIndex() uint64 {
+	index := r.raft.GetCommit()
 	for _, link := range r.raft.GetLinks() {
 		match, _ := r.raft.GetProgress(link.Host)
-		notice.Index = min(notice.Index, match)
+		index = min(index, match)
+	}
+	return index
+}
+
+// announceReplicatedIndex is called on the leader of a database.
+func (l *Loop) announceReplicatedIndex(r *replica) {
+	facts, notice := &r.machine.retention, wire.RetentionNotice{Index: r.computeReplicatedIndex()}
+	for _, link := range r.raft.GetLinks() {
 		if index := r.getStoredIndex(link.Host); index < r.raft.GetSnapshot().Position.Index && l.environment.IsProtocol6Finalized {
 			notice.LaggingHosts, notice.LaggingIndexes = append(notice.LaggingHosts, link.Host), append(notice.LaggingIndexes, index)
 		}
@@ -53,6 +61,7 @@ func (l *Loop) announceReplicatedIndex(r *replica) {
 		sendToMembers(r, notice)
 	}
 	facts.recordProgress(notice)
+	r.raft.SetReplicatedIndex(notice.Index)
 	facts.isQueried = false
 }
 
@@ -67,6 +76,9 @@ func (l *Loop) queryRetention(r *replica) {
 	e, s, facts := &l.environment, &r.snapshots, &r.machine.retention
 	if s.compaction.dueIndex == 0 && s.candidate == nil || e.Now < facts.nextQueryAt || r.raft.GetLeader() == 0 || r.id == wire.CatalogGroup {
 		return
+	}
+	if r.raft.IsLeader() {
+		r.raft.SetReplicatedIndex(r.computeReplicatedIndex())
 	}
 	facts.nextQueryAt = e.Now + retentionQueryInterval.ToDuration(e.ElectionTimeout)
 	if e.IsProtocol6Finalized {
@@ -83,11 +95,15 @@ func (l *Loop) handleRetentionNotice(r *replica, from *raft.Link, m wire.Retenti
 		l.recordReader(r, time.Duration(min(m.ReaderAgeMicroseconds, uint64(l.config.Limits.StreamRetention.Microseconds())))*time.Microsecond)
 	case m.IsQuery || r.raft.IsLeader():
 		facts.isQueried = r.raft.IsLeader()
+		if m.IsQuery && r.raft.IsLeader() && !r.applier.hasDatabase {
+			raft.SendTo(&r.raft, from, 0, wire.LaneControl, wire.RetentionNotice{Index: r.computeReplicatedIndex()})
+		}
 		if m.IsQuery && r.raft.GetHardState().HasReaders {
 			age := l.environment.Now - r.snapshots.stream.readerSeenAt
 			raft.SendTo(&r.raft, from, 0, wire.LaneControl, wire.RetentionNotice{Index: wire.ReaderNoticeIndex, ReaderAgeMicroseconds: uint64(age.Microseconds())})
 		}
 	default:
 		facts.recordProgress(m)
+		r.raft.SetReplicatedIndex(m.Index)
 	}
 }

@@ -48,7 +48,7 @@ func (r *Replica) sendOffer(f *follower) {
 		return
 	}
 	offer := wire.SnapshotOffer{
-		Snapshot: r.describeOffer(), Starts: r.listStartsToMatch(f, r.snapshot.Position.Term),
+		Snapshot: r.describeOffer(), Starts: r.listOfferedStarts(f),
 		IsUrgent: r.environment.IsProtocol6Finalized && r.LacksCaughtUpQuorum(),
 	}
 	if isStream {
@@ -65,7 +65,7 @@ func (r *Replica) sendOffer(f *follower) {
 // ListStartsUpTo returns a copy of the starts that the receiver of snapshot needs.
 func (r *Replica) ListStartsUpTo(snapshot *wire.Snapshot) []wire.TermStart {
 	starts := r.ListSnapshotStarts(snapshot)
-	return append([]wire.TermStart(nil), starts[max(0, len(starts)-maxTermStarts):]...)
+	return append([]wire.TermStart(nil), starts[max(0, len(starts)-maxUnreplicatedStarts):]...)
 }
 
 // AcceptStream checks the description of another replica's committed state as the offer of a leader is checked, and

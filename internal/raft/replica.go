@@ -83,6 +83,8 @@ type Replica struct {
 	confirmedRedundancy wire.AttemptID
 	// termStarts holds the known starts of the latest terms of the log, in ascending order.
 	termStarts []wire.TermStart
+	// replicatedIndex is the last argument of SetReplicatedIndex.
+	replicatedIndex uint64
 	// reportedIDs holds the last id that each learner and non-voter has reported, because no membership lists those.
 	reportedIDs map[wire.HostID]wire.ReplicaID
 

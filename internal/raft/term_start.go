@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -17,9 +18,15 @@ import (
 // So the first entry of each term holds a random id, which a follower compares before it relies on a match. A replica
 // learns the ids from the entries that it appends or replays, and from its leaders. It stores those
 // that it would not replay with its snapshot.
+//
+// The starts also show a follower that the leader's snapshot lacks entries which it has committed. So a replica keeps
+// those that a member may not have stored, and offers them with its snapshot.
 
 // maxTermStarts bounds the latest starts in a message, and those that Replica.termStarts keeps after their compaction.
 const maxTermStarts = 8
+
+// maxUnreplicatedStarts replaces maxTermStarts for the starts after Replica.replicatedIndex.
+const maxUnreplicatedStarts = 256
 
 func (r *Replica) findTermStart(term uint64) (i int, isKnown bool) {
 	return slices.BinarySearchFunc(r.termStarts, term, func(start wire.TermStart, term uint64) int {
@@ -53,9 +60,49 @@ func (r *Replica) listStartsToMatch(f *follower, term uint64) []wire.TermStart {
 	return starts
 }
 
+// findUnreplicatedStart returns the position in Replica.termStarts of the first start to keep for a member that may lack it.
+func (r *Replica) findUnreplicatedStart() int {
+	count := sort.Search(len(r.termStarts), func(i int) bool { return r.termStarts[i].Position.Index > r.replicatedIndex })
+	return max(count, len(r.termStarts)-maxUnreplicatedStarts)
+}
+
+// listOfferedStarts returns the starts for an offer to f, whose log may end in any term that some member has not passed.
+func (r *Replica) listOfferedStarts(f *follower) []wire.TermStart {
+	starts := r.listStartsToMatch(f, r.snapshot.Position.Term)
+	if len(starts) == 0 {
+		return nil
+	}
+	first := r.findUnreplicatedStart()
+	if i, _ := r.findTermStart(starts[0].Position.Term); first < i {
+		return r.termStarts[first:]
+	}
+	return starts
+}
+
+// SetReplicatedIndex records that every member has stored the log up to index.
+func (r *Replica) SetReplicatedIndex(index uint64) {
+	r.replicatedIndex = index
+	r.dropCompactedStarts()
+}
+
+// dropCompactedStarts keeps the latest starts, those that a member may lack, and that of the snapshot's last command.
+func (r *Replica) dropCompactedStarts() {
+	if len(r.termStarts) <= maxTermStarts {
+		return
+	}
+	compactedCount, _ := r.findTermStart(r.log.base.Term)
+	droppedCount := min(compactedCount, len(r.termStarts)-maxTermStarts, r.findUnreplicatedStart())
+	if kept, isKnown := r.findCommandStart(&r.snapshot); isKnown && kept < droppedCount {
+		droppedCount--
+		r.termStarts[droppedCount] = r.termStarts[kept]
+	}
+	r.termStarts = slices.Delete(r.termStarts, 0, droppedCount)
+}
+
 // ListSnapshotStarts returns the starts to store with snapshot. The result is valid until the next call on the replica.
 func (r *Replica) ListSnapshotStarts(snapshot *wire.Snapshot) []wire.TermStart {
 	first, _ := r.findTermStart(min(r.log.base.Term, snapshot.Position.Term))
+	first = min(first, r.findUnreplicatedStart())
 	if i, isKnown := r.findCommandStart(snapshot); isKnown {
 		first = min(first, i)
 	}
@@ -110,13 +157,7 @@ func (r *Replica) recordTermStart(start wire.TermStart) bool {
 	}
 	if !isKnown {
 		r.termStarts = slices.Insert(r.termStarts, i, start)
-		compactedCount, _ := r.findTermStart(l.base.Term)
-		droppedCount := min(compactedCount, max(0, len(r.termStarts)-maxTermStarts))
-		if kept, isKnown := r.findCommandStart(&r.snapshot); isKnown && kept < droppedCount {
-			droppedCount--
-			r.termStarts[droppedCount] = r.termStarts[kept]
-		}
-		r.termStarts = slices.Delete(r.termStarts, 0, droppedCount)
+		r.dropCompactedStarts()
 	}
 	return true
 }
@@ -137,12 +178,24 @@ func (r *Replica) observeNoop(entry *wire.Entry) bool {
 	return !isStart || r.recordTermStart(start)
 }
 
-// adoptOfferedStart learns the id of the last term of snapshot, which has replaced the log, from the leader's offer.
+// adoptOfferedStart learns the starts of the terms of snapshot, which has replaced the log, from it and the leader's offer.
 func (r *Replica) adoptOfferedStart(snapshot *wire.Snapshot) {
 	r.dropTermStarts(r.commit)
 	if offer := r.following.offer; offer != nil && offer.Snapshot.Membership.Lineage == snapshot.Membership.Lineage {
 		for _, start := range offer.Starts {
-			r.recordTermStart(start)
+			r.adoptStart(start)
 		}
+	}
+	if snapshot.CommandStart.ID != 0 {
+		r.adoptStart(snapshot.CommandStart)
+	}
+}
+
+// adoptStart is recordTermStart, and also remembers the start of a term that ends within the snapshot.
+func (r *Replica) adoptStart(start wire.TermStart) {
+	if start.Position.Term >= r.log.base.Term {
+		r.recordTermStart(start)
+	} else if i, isKnown := r.findTermStart(start.Position.Term); !isKnown {
+		r.termStarts = slices.Insert(r.termStarts, i, start)
 	}
 }

@@ -12,18 +12,24 @@ contradicted nothing, and was accepted.
 **Fix.** The checkpoint stores the index of its last command. A database with a forgotten term is refused if it has a command after that index
 and within the checkpoint, or if it has that index in another term. The comparison runs once, at the load.
 
+A `Restore` stored the tag of its snapshot's last term, which can begin after the last command, so that only the index was compared.
+A snapshot of a database now records the start of its last command's term, in three ignorable fields. The receiver remembers that start,
+and the `Restore` stores it as the tag. That costs about 25 bytes in such a snapshot's record and offer, and no new protocol version.
+
 | Option | Result |
 |---|---|
 | Refuse every tag whose term is forgotten | Rejected on paper. A `Restore`, and the first tag of a database from 0.4.0, store a term that can begin after the last command. An idle group would lose all its replicas eight terms later |
 | Remember every start since the last command | Rejected on paper. An idle group's checkpoint would grow with each election |
+| Derive the tag of a `Restore` from the starts that the replica knows | Rejected on paper. That list has gaps, so the last start before the command may be of an earlier term, and the replica would refuse its own database |
 
 **What remains.**
 
-- A copy's database that was restored or first tagged in a term after its last command, whose last command has the same index as the
-  original's, and whose label is acceptable. It has the index and the kind of tag that the replica's own database can have. A fix needs the start of the
-  last command's term in each offer of a snapshot, which is a change of the protocol.
+- A copy's database whose tag names a term after its last command, whose last command has the same index as the original's, and whose label is
+  acceptable. Such a tag comes from a `Restore` by release 0.5.0, from a snapshot of that release or of a backup, or from the first tag of a
+  database from 0.4.0. The replica's own database can have the same kind of tag, and must open.
 - An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a tag too.
   Finalizing, which the next upgrade requires, ends that.
 
-**Tests.** `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseIsResumedAfterManyTerms`.
-Expected to fail: `TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`.
+**Tests.** `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseIsResumedAfterManyTerms`,
+`TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand`.
+Expected to fail: `TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`.

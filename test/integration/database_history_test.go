@@ -126,9 +126,56 @@ func TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand(t *testing.T) {
 	})
 }
 
-// A Restore stores the tag of its snapshot's term, which can begin after the last command. See
-// journal/bugs/forgotten-term-admits-a-copy.md.
+// restoreDatabase returns a new database, into which the sole voter has restored a snapshot of database in a new term.
+func (c *directoryCluster) restoreDatabase(database *commandDatabase) []*commandDatabase {
+	c.Helper()
+	c.startHosts(1)
+	c.startTaggedGroups([]*commandDatabase{database})
+	c.waitForVoters(1)
+	c.checkError(getError(c.getGroup(1, databaseGroup).Snapshot(c.newContext())))
+	c.stopAllHosts()
+	restored := []*commandDatabase{{}}
+	c.runTagged(restored)
+	expectEqual(c.T, "restore count", restored[0].restoreCount.Load(), 1)
+	return restored
+}
+
 func TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms(t *testing.T) {
+	runDeployment(t, 1, nil, func(c *directoryCluster) {
+		drill, own, foreign := c.runDrillOnAnImage(0)
+		foreign = drill.restoreDatabase(foreign[0])
+		c.runTagged(own, "second")
+		own = c.restoreDatabase(own[0])
+		c.runIdleTerms(own, forgottenTermCount)
+		expectEqual(t, "applied index of the copy", foreign[0].appliedIndex.Load(), own[0].appliedIndex.Load())
+		c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+		c.runTagged(own, "third")
+		expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), "[first second third]")
+		expectEqual(t, "restore count", own[0].restoreCount.Load(), 1)
+	})
+}
+
+// The log of host 3 ends before the term of the last command, so only the leader's snapshot gives it that tag.
+func TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand(t *testing.T) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
+		c.stopAllHosts()
+		databases := []*commandDatabase{{}, {}, {}}
+		c.runTagged(databases, "first")
+		image, database := c.cloneDisk(3), databases[2].cloneDatabase()
+		c.runTagged(databases, "second")
+		c.runIdleTerms(databases, forgottenTermCount)
+		c.disks[3], databases[2] = image, database
+		c.runIdleTerms(databases, 1+forgottenTermCount)
+		expectEqual(t, "commands", fmt.Sprint(database.getCommands()), "[first second]")
+		expectEqual(t, "restore count", database.restoreCount.Load(), 1)
+		expectEqual(t, "tag", database.storedTag, databases[0].storedTag)
+	})
+}
+
+// A Restore of release 0.5.0 stores the tag of its snapshot's term, which can begin after the last command. See
+// journal/bugs/forgotten-term-admits-a-copy.md.
+func TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms(t *testing.T) {
 	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
 		runDeployment(t, 1, nil, func(c *directoryCluster) {
 			drill, own, foreign := c.runDrillOnAnImage(0)
@@ -141,7 +188,7 @@ func TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms(t *testi
 	})
 }
 
-// The replica has forgotten the term of the tag, as in TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms.
+// The replica has forgotten the term of the tag, as in TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms.
 func TestRestoredDatabaseIsResumedAfterManyTerms(t *testing.T) {
 	runDeployment(t, 1, nil, func(c *directoryCluster) {
 		_, own, _ := c.runDrillOnAnImage(0)

@@ -47,21 +47,6 @@ func TestRollbackOfOneVolumeLosesNoCommittedEntry(t *testing.T) {
 	})
 }
 
-func TestWitnessOfARollbackKeepsItsEntryBesideACompactedLog(t *testing.T) {
-	expectLostCommand(t, func(c *directoryCluster) {
-		c.rollBackWithoutAWitness()
-		c.snapshotLogBytes = 1
-		for range forgottenTermCount {
-			c.restartHosts(2, 3)
-			c.waitForVoters(2, 3)
-			c.commitCommand(2, 1, fileSizedCommand)
-			time.Sleep(recoveryBound)
-		}
-		c.startHosts(1)
-		c.expectCommandOrNoAnswer(1, "second")
-	})
-}
-
 func TestAdoptionOfAnOutdatedCopyLosesNoCommittedEntry(t *testing.T) {
 	expectLostCommand(t, func(c *directoryCluster) {
 		c.rollBackWithoutAWitness()
