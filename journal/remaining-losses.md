@@ -86,11 +86,12 @@ Test: `TestGroupThatHasMovedToASkippedHostDoesNotServeTwice`.
 - **`--trust-clock` after a run whose clock or `--used-term` was ahead: requested, and [impossible](bugs/terms-after-a-clock-that-was-ahead.md).** The command
   refuses without one of the two flags. A true `--used-term` [now covers later groups too](bugs/later-group-lowers-terms.md).
 - **Terms restart at 1** only after `init`, which is a new cluster. The manual said that the loss of all catalog copies suffices, but a rebuilt catalog uses the clock.
-- **`catalog rebuild` forgets a `restore-group` whose terms were ahead of the clock, all that group's hosts are lost, and `groups create` uses the id: open.** No survivor
-  has those terms, but the operator has stated nothing false, because neither command takes `--used-term`. A fix makes `catalog rebuild` require one of the two flags, which breaks
+- **`catalog rebuild` forgets a `restore-group` whose terms were ahead of the clock, all that group's hosts are lost, and `groups create` uses the id: narrowed.** If no survivor
+  has those terms, the operator has still stated nothing false, because neither command takes `--used-term`. A fix makes `catalog rebuild` require one of the two flags, which breaks
   every caller of `RebuildCatalog`. The same holds for the terms of a `recover` of which no survivor of the rebuild has heard.
 
-  No fix works without such a statement. Host 1 is down, and (a) nothing happens, or (b) `restore-group --used-term --skip-hosts 1` runs. The other hosts are
+  [`restore-group` now announces such a term](bugs/rebuild-forgets-restored-terms.md), so one survivor that has heard it suffices. For the rest,
+  no fix works without such a statement. Host 1 is down, and (a) nothing happens, or (b) `restore-group --used-term --skip-hosts 1` runs. The other hosts are
   then lost, and host 1 has the same disk in both. A required flag would therefore only turn this case into the first one. It was not built.
 
 Tests: `TestRestoreWithTrustClockExceedsTheTermsOfOneWhoseClockWasAhead`, `TestSuccessorOfAForgottenGroupExceedsTheUsedTermOfItsRestore`.

@@ -16,8 +16,9 @@ type message struct {
 	// Every message says which catalog its sender knows, with the addresses of its members.
 	Catalog   catalogstate.Members   `json:"catalog,omitzero"`
 	Addresses map[wire.HostID]string `json:"addresses,omitempty"`
-	// TermBound is the sender's. A host of release 0.5.0 ignores it.
-	TermBound identity.TermBound `json:"term_bound,omitzero"`
+	// TermBound and RestoredTermBound are the sender's. A host of release 0.5.0 ignores them.
+	TermBound         identity.TermBound `json:"term_bound,omitzero"`
+	RestoredTermBound identity.TermBound `json:"restored_term_bound,omitzero"`
 
 	// IsNew is identity.Content.IsNew, and HasRestoredGroups is client.hasRestoredGroups while Catalog is being filled.
 	IsNew             bool `json:"new_directory,omitempty"`
@@ -60,7 +61,7 @@ type message struct {
 
 func (a *Agent) send(host wire.HostID, m *message) {
 	m.Catalog = a.stored.Catalog
-	m.TermBound = a.stored.TermBound
+	m.TermBound, m.RestoredTermBound = a.stored.TermBound, a.stored.RestoredTermBound
 	m.IsNew = a.stored.IsNew
 	m.HasRestoredGroups = a.client.hasRestoredGroups && a.client.isCollectingHostReports
 	if host == a.self {
@@ -159,6 +160,7 @@ func (a *Agent) receiveMessage(received loop.CatalogMessage) {
 		a.learnCatalog(&m.Catalog)
 		a.learnRestoredGroups(&m)
 		a.raiseTermBound(m.TermBound)
+		a.raiseRestoredTermBound(m.RestoredTermBound)
 	}
 	if !a.isInitialized() && received.Incarnation != 0 {
 		a.collectJoinEvidence(received.Peer, received.Incarnation, &m)

@@ -78,6 +78,7 @@ func (a *Agent) handleRebuildRequest(from wire.HostID, received *rebuildRequest)
 		a.send(from, &message{IsNotice: true}) // which names the later catalog
 		return
 	}
+	a.raiseTermBound(a.stored.RestoredTermBound) // the request has brought that of every host in the inventory
 	if received.FinalizesUpgrade {
 		a.registry.FinalizeProtocol6()
 	}

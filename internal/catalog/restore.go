@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,6 +34,7 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 	call := a.CreateGroup(request.Group, request.Voters, request.SkippedHosts...)
 	call.query.AllHosts = true
 	advanceCreation := call.handleAnswer
+	var announcement survey
 	call.handleAnswer = func(call *Call, received *catalogstate.Answer) {
 		record := cmp.Or(catalogstate.FindGroup(received.Groups, request.Group), &absentRecord)
 		if record.RestoringHost == a.self && record.Replicas != nil && slices.Equal(record.Voters, request.Voters) &&
@@ -41,6 +43,9 @@ func (a *Agent) RestoreGroup(request RestoreRequest) *Call {
 			call.finish(a.checkFormerVoters(record.FormerVoters, request.Voters)) // an earlier release may have chosen them
 		} else if err := a.checkRestorable(record, request.Voters); err != nil {
 			call.finish(err)
+		} else if !a.announceRestoredTerm(&announcement, request.MinTerm) {
+			call.Err = errors.New("the hosts have not all received the first term of the group")
+			call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
 		} else if advanceCreation(call, received); call.action != nil {
 			call.action.Host = a.self
 			call.action.VoterCount = request.VoterCount

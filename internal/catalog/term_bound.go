@@ -19,3 +19,22 @@ func (a *Agent) raiseTermBound(bound identity.TermBound) {
 		a.registry.Update(func(content *identity.Content) { content.TermBound = bound })
 	}
 }
+
+func (a *Agent) raiseRestoredTermBound(bound identity.TermBound) {
+	if bound.Supersedes(a.stored.RestoredTermBound) {
+		a.registry.Update(func(content *identity.Content) { content.RestoredTermBound = bound })
+	}
+}
+
+// announceRestoredTerm reports whether a group may be restored with the first term minTerm. One that is ahead of the clock
+// first goes to every host that answers s.
+func (a *Agent) announceRestoredTerm(s *survey, minTerm uint64) bool {
+	now := a.environment.GetUnixMicroseconds()
+	if minTerm <= now {
+		return true
+	}
+	if minTerm > max(a.stored.TermBound.GetMinTerm(now), a.stored.RestoredTermBound.GetMinTerm(now)) {
+		a.raiseRestoredTermBound(identity.TermBound{Term: minTerm, Since: now})
+	}
+	return a.advanceSurvey(s, a.listInventoryHosts(), surveyRequest{})
+}

@@ -1,6 +1,7 @@
 package termraft_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -90,5 +91,31 @@ func TestGroupThatARebuiltCatalogHasForgottenReusesNoTermAheadOfTheClock(t *test
 		c.checkError(c.hosts[1].RebuildCatalog(c.newContext(), 2, 3))
 		c.checkError(c.requestGroup(1, 3, 1))
 		c.expectGroupTermAbove(1, 3, usedTerm)
+	})
+}
+
+// Hosts 6 and 7 have no copy of the catalog, and no replica of the group.
+func TestSuccessorOfAForgottenGroupExceedsTheUsedTermThatASurvivorHasReceived(t *testing.T) {
+	runDeployment(t, 7, placement{1: {1, 2, 3, 4, 5}, 2: {2, 3}}, func(c *directoryCluster) {
+		backup, usedTerm := c.takeBackup(2, termraft.BackupOptions{Groups: []groupID{2}}), getTermAheadOfClock()
+		c.usesCallback, c.placement = true, placement{1: {1, 2, 3, 4, 5}}
+		c.restartHosts(c.hostIDs...)
+		time.Sleep(recoveryBound)
+		c.checkError(c.hosts[2].DestroyGroup(c.newContext(), 2))
+		time.Sleep(recoveryBound)
+		c.stopHosts(7)
+		options := termraft.GroupRestoreOptions{UsedTerm: usedTerm}
+		c.checkError(getError(c.hosts[2].RestoreGroup(c.newContext(), 2, bytes.NewReader(backup), options)))
+		usedTerm = c.commitCommand(2, 2, "restored").Term
+		c.createGroup(2, 3, 2)
+		time.Sleep(recoveryBound)
+		expectTrue(t, c.commitCommand(2, 3, "other").Term < usedTerm, "group 3 has a term ahead of the clock before a rebuild")
+
+		c.wipeHosts(listHosts(1, 5)...)
+		c.restartHosts(6)
+		c.startHosts(7)
+		c.checkError(c.hosts[7].RebuildCatalog(c.newContext(), listHosts(1, 5)...))
+		c.checkError(c.requestGroup(7, 2, 7))
+		c.expectGroupTermAbove(7, 2, usedTerm)
 	})
 }

@@ -101,6 +101,9 @@ type Content struct {
 	HasUnlistedGroups bool               `json:"unlisted_groups,omitempty"`
 	RestoreComparison *RestoreComparison `json:"restore_comparison,omitempty"`
 	TermBound         TermBound          `json:"term_bound,omitzero"`
+	// RestoredTermBound covers the terms of the groups that were restored into the running cluster. It becomes the TermBound
+	// at a rebuild of the catalog, which may forget their records.
+	RestoredTermBound TermBound `json:"restored_term_bound,omitzero"`
 	// Address is the one that the last run announced, and ListenAddress is its RegistryConfig.ListenAddress.
 	Address       string `json:"address,omitempty"`
 	ListenAddress string `json:"listen_address,omitempty"`
