@@ -43,7 +43,7 @@ type surveyAnswer struct {
 	Inventory *inventoryAnswer `json:"census,omitempty"`
 	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.
 	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
-	// LostHosts tells an empty asker which hosts are declared lost, or belong to another cluster.
+	// LostHosts tells an empty asker which hosts are declared lost.
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
 	RunningHost wire.HostID `json:"running,omitempty"`

@@ -68,7 +68,7 @@ var wholeHostDefects = []defect{
 	{"majority with new ids is promoted at once", "raft/membership.go", " || !r.hasQuorumSinceReplacement()", ""},
 	{"empty host joins half of its Peers", "peer/incarnation.go", "2*configuredMemberCount > ", "2*configuredMemberCount >= "},
 	{"empty host joins a sole voter", "peer/incarnation.go", "&& memberCount > 1", "&& memberCount > 0"},
-	{"empty host ignores lost Peers", "catalog/identity/addresses.go", "peer.State == catalogstate.HostLost || ", ""},
+	{"empty host ignores lost Peers", "catalog/identity/addresses.go", "peer.State == catalogstate.HostLost && ", "false && "},
 	{"empty host ignores an invitation", "catalog/joining.go", " && m.Survey.IsInvitation", " && false"},
 	{"recovery invites no learner", "catalog/invitation.go", "\ta.inviteRecoveredLearners()", ""},
 	{"init does not wait for contact", "catalog/initialization.go", " && a.hasWaitedForContact()", ""},

@@ -49,7 +49,7 @@ type joinEvidence struct {
 	incarnation uint64
 	// hasQuorum says that the peer has led a group. isCatalogServing says that it has led the catalog, or has passed on its answer.
 	hasQuorum, isCatalogServing bool
-	// hasListedLostHosts says that lostHosts holds the hosts that the cluster has declared lost, or has met in another one.
+	// hasListedLostHosts says that lostHosts holds the hosts that the cluster has declared lost.
 	hasListedLostHosts bool
 	lostHosts          []wire.HostID
 }

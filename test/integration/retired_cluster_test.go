@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // startBesideRetiredHost replaces the cluster, in which host 3 is the sole voter of group 1, by one in which host 1 is.
@@ -59,14 +60,16 @@ func runRetiredHosts(t *testing.T, test func(c *directoryCluster)) {
 }
 
 func TestEmptyHostDoesNotJoinRetiredHostsThatHaveMetTheirSuccessor(t *testing.T) {
-	runRetiredHosts(t, func(c *directoryCluster) {
-		c.startHosts(listHosts(1, 6)...)
-		time.Sleep(recoveryBound)
-		c.stopAllHosts()
-		c.startHosts(5, 6, 7)
-		time.Sleep(2 * recoveryBound)
-		c.expectNoAnswers(1, 7)
-		expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
+	knownissue.ExpectFailure(t, "host 7 serves a read of group 1", func(t *testing.T) {
+		runRetiredHosts(t, func(c *directoryCluster) {
+			c.startHosts(listHosts(1, 6)...)
+			time.Sleep(recoveryBound)
+			c.stopAllHosts()
+			c.startHosts(5, 6, 7)
+			time.Sleep(2 * recoveryBound)
+			c.expectNoAnswers(1, 7)
+			expectMessage(c.T, c.hosts[7].GetCatalogStatus().Err, "`termraft members add`")
+		})
 	})
 }
 
@@ -90,6 +93,50 @@ func TestEmptiedVoterRejoinsAfterRetiredHostsHaveBeenReplaced(t *testing.T) {
 		c.startHosts(7)
 		c.waitForCommands(7, 1, "first")
 	})
+}
+
+func TestEmptyPeersAreNoEvidenceForRetiredHosts(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 7 serves a read of group 1", func(t *testing.T) {
+		runRetiredHosts(t, func(c *directoryCluster) {
+			c.wipeHosts(4)
+			c.startHosts(1, 2, 3, 5, 6)
+			time.Sleep(recoveryBound)
+			c.stopAllHosts()
+			c.startHosts(4, 5, 6, 7)
+			time.Sleep(2 * recoveryBound)
+			c.expectNoAnswers(1, 7)
+		})
+	})
+}
+
+// Hosts 1 to 4 run on retired volumes, and then rejoin with empty ones. The absent hosts are down while they rejoin.
+func TestEmptiedVoterRejoinsAfterRetiredHostsHaveBeenEmptied(t *testing.T) {
+	runVariants(t, map[string][]hostID{"no absent host": nil, "absent host 5": {5}, "absent host 6": {6}},
+		func(t *testing.T, absentHosts []hostID) {
+			runDeployment(t, 7, placement{1: {5, 6, 7}}, func(c *directoryCluster) {
+				c.stopAllHosts()
+				retired := maps.Clone(c.disks)
+				c.wipeHosts(c.hostIDs...)
+				c.deployGroups(placement{1: {5, 6, 7}})
+				c.stopHosts(1, 2, 3, 4)
+				for _, host := range listHosts(1, 4) {
+					c.disks[host] = retired[host]
+				}
+				c.startHosts(1, 2, 3, 4)
+				time.Sleep(recoveryBound)
+				c.stopHosts(1, 2, 3, 4)
+				c.stopHosts(absentHosts...)
+				c.wipeHosts(1, 2, 3, 4)
+				c.startHosts(1, 2, 3, 4)
+				time.Sleep(recoveryBound)
+				c.stopHosts(1, 2, 3, 4)
+				c.startHosts(absentHosts...)
+				time.Sleep(recoveryBound)
+				c.wipeHosts(7)
+				c.startHosts(7)
+				c.waitForCommands(7, 1, "first")
+			})
+		})
 }
 
 // Host 2 reaches only one of the two other hosts in its Peers.

@@ -136,13 +136,12 @@ func (r *Registry) ListConfiguredContacts() []wire.HostID {
 	return catalogstate.SelectContacts(slices.Sorted(maps.Keys(r.config.Peers)), r.config.Host)
 }
 
-// ListLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned. It adds
-// those that were last seen in another cluster with the same id, because they too may run the successor of this one.
+// ListLostHosts returns the hosts that were declared lost, and have neither returned nor been decommissioned.
 func (r *Registry) ListLostHosts() (hosts []wire.HostID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for host, peer := range r.content.Peers {
-		if (peer.State == catalogstate.HostLost || peer.IsForeign) && !peer.IsDecommissioned {
+		if peer.State == catalogstate.HostLost && !peer.IsDecommissioned {
 			hosts = append(hosts, host)
 		}
 	}

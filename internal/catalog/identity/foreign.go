@@ -23,15 +23,6 @@ func (r *Registry) recordForeignHost(host wire.HostID, incarnation uint64) {
 	}
 }
 
-// storeForeignStatus sets PeerRecord.IsForeign for host, which has sent g, unless that is empty or unknown.
-func (r *Registry) storeForeignStatus(host wire.HostID, g *HandshakeInfo) {
-	r.UpdatePeer(host, func(peer *PeerRecord) {
-		if g.Incarnation != 0 && r.incarnation != 0 && *peer != (PeerRecord{}) {
-			peer.IsForeign = g.Incarnation != r.incarnation
-		}
-	})
-}
-
 // findExpectingHosts returns the hosts of another cluster to which this host should belong, or nil. The caller holds the mutex.
 func (r *Registry) findExpectingHosts() []wire.HostID {
 	clusters := map[uint64][]wire.HostID{}

@@ -75,7 +75,6 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 		}
 		return nil
 	}
-	r.storeForeignStatus(host, &g)
 	if err := r.CheckAdmission(host, &g); err != nil {
 		return err
 	}

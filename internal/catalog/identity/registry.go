@@ -178,8 +178,6 @@ type PeerRecord struct {
 	MetInHistoryID uint64 `json:"met_in,omitempty"`
 	// Move is from the peer's last handshake that had one.
 	Move peerMove `json:"move,omitzero"`
-	// IsForeign says that the peer's last handshake was of another cluster with the same id.
-	IsForeign bool `json:"foreign,omitempty"`
 	// State is empty unless a catalog has sent the peer's record.
 	State catalogstate.HostState `json:"state,omitempty"`
 	catalogstate.Exclusion
