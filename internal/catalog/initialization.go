@@ -193,6 +193,9 @@ func (a *Agent) collectEmptyVoters(voters []wire.HostID) (members []wire.Member,
 		case !slices.Equal(c.answer.InitialVoters, voters):
 			return nil, fmt.Errorf("the hosts have different Peers: the lowest hosts are %v on host %d, and %v on host %d",
 				voters, a.self, c.answer.InitialVoters, host)
+		case c.answer.Rules < catalogstate.CurrentRules && a.server.summary.Latest == nil:
+			return nil, fmt.Errorf("host %d runs an older release, but a new cluster needs protocol version %d; upgrade that host",
+				host, catalogstate.CurrentRules)
 		case a.initialization.isRequestingOffers && a.server.summary.Latest == nil &&
 			c.answer.CoordinatorID != a.server.summary.EmptyID:
 			missingHosts = append(missingHosts, host)

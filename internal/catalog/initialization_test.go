@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -27,6 +29,23 @@ func TestRepeatedInitDiscardsFirstEntryOnlyWithoutMajority(t *testing.T) {
 		agent.advanceInitialization()
 		if actual := agent.initialization.isDiscarding; actual != expected {
 			t.Errorf("with %d of 3 voters wiped, isDiscarding is %v, expected %v", wipedCount, actual, expected)
+		}
+	}
+}
+
+func TestInitWaitsForAnInitialVoterWithAnOlderProtocolVersion(t *testing.T) {
+	for _, rules := range []uint64{catalogstate.Protocol6Rules, catalogstate.CurrentRules} {
+		agent := newFillFixture(t, 2).agents[1]
+		agent.host.Incarnation, agent.server.summary.EmptyID = 0, 1
+		agent.initialization.requestedUntil = agent.now + time.Second
+		agent.advanceInitialization()
+		agent.recordContact(2, 0, &message{SurveyAnswer: &surveyAnswer{
+			ID: agent.surveys.lastID, InitialVoters: []wire.HostID{1, 2}, EmptyID: 2, Rules: rules,
+		}})
+		agent.advanceInitialization()
+		i, isOlder := &agent.initialization, rules < catalogstate.CurrentRules
+		if i.isRequestingOffers == isOlder || strings.Contains(i.status.Reason, "host 2 runs an older release") != isOlder {
+			t.Errorf("with rules %d on host 2, isRequestingOffers is %t and the reason is %q", rules, i.isRequestingOffers, i.status.Reason)
 		}
 	}
 }

@@ -199,3 +199,30 @@ func TestVersion3AcceptorCanExplainRefusal(t *testing.T) {
 		expectEqual(t, "error", errors.Join(conn.Close(), listener.Close()), nil)
 	})
 }
+
+func TestRaisedMinimumVersionClosesOnlyOlderConnections(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		var minVersion atomic.Uint64
+		minVersion.Store(OldestProtocolVersion)
+		host := startHost(t, network, 1, func(c *Config) {
+			c.GetVersions = func() VersionRange { return VersionRange{minVersion.Load(), ProtocolVersion} }
+		})
+		older := startHost(t, network, 2, func(c *Config) {
+			c.GetVersions = func() VersionRange { return VersionRange{OldestProtocolVersion, ProtocolVersion - 1} }
+		})
+		current := startHost(t, network, 3)
+		sendFrames := func(text string) {
+			host.sendText(2, text)
+			host.sendText(3, text)
+			older.sendText(1, text)
+			time.Sleep(testTimeout / 2)
+		}
+		sendFrames("before")
+		minVersion.Store(ProtocolVersion)
+		time.Sleep(testTimeout / 2)
+		sendFrames("after")
+		host.expectFrames(t, "before")
+		older.expectFrames(t, "before")
+		current.expectFrames(t, "before", "after")
+	})
+}

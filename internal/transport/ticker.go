@@ -47,14 +47,19 @@ func (t *Transport) runTicker() {
 	}
 }
 
-// tickConnections reports whether only the control lanes are in use, and none of them is silent.
+// tickConnections reports whether only the control lanes are in use, and none of them is silent. It closes the
+// connections whose version is below the minimum, which may have risen since their handshake.
 func (t *Transport) tickConnections(interval time.Duration) (isIdle bool) {
+	minVersion := t.config.GetVersions().Min
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isIdle = true
 	for _, p := range t.peers {
 		p.handleTick(interval)
 		for c := range p.listConnections {
+			if c.version < minVersion {
+				c.cancel(nil)
+			}
 			// A keepalive that coincides with the ticks may fall on either side of one.
 			isIdle = isIdle && c.silentTime <= interval && (c.lane.index == wire.LaneControl || c.idleTime > 0)
 		}
