@@ -85,11 +85,7 @@ func (l *Loop) publishProgress(r *replica) {
 
 // computeMinAppVersion counts a member that has never been heard from as version zero.
 func (l *Loop) computeMinAppVersion(r *replica) uint64 {
-	version := l.config.AppVersion
-	for _, link := range r.raft.GetLinks() {
-		version = min(version, l.peers.GetPeer(link).GetAppVersion())
-	}
-	return version
+	return l.peers.GetMinAppVersion(r.raft.GetLinks(), l.config.AppVersion)
 }
 
 func (l *Loop) replaceView(group *task.Group, state task.State) {

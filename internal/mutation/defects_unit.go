@@ -7,7 +7,7 @@ import "slices"
 var unitDefects = slices.Concat(
 	overlapDefects, chunkDefects, lookupDefects,
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
-	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects,
+	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects, versionDefects,
 )
 
 // frameDefects needs a frame that the simulator's handshakes almost always prevent.
@@ -23,4 +23,13 @@ var chunkDefects = []defect{
 // lookupDefects shows in a whole host only if the log reuses a buffer before the reader's goroutine has copied it.
 var lookupDefects = []defect{
 	{"entry lookup shares the log's buffers", "loop/entry_lookup.go", "wire.CloneData(event.Entries)", ""},
+}
+
+// versionDefects admits hosts whose protocol or application version is too old.
+var versionDefects = []defect{
+	{"init accepts an older voter", "catalog/initialization.go", "c.answer.Rules < catalogstate.CurrentRules &&", "false &&"},
+	{"older host registers", "catalog/callers.go", "isExcluded || !s.state.Admits", "isExcluded || false && !s.state.Admits"},
+	{"older connection stays open", "transport/ticker.go", "c.version < minVersion", "minVersion == 0"},
+	{"older learner hides its backlog", "raft/membership.go", " && !r.mayHideBacklog(f)", ""},
+	{"requirement is checked only in the view", "proposal/proposal.go", " && !t.enforceAppVersion(call)", " && false"},
 }

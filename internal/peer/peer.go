@@ -70,6 +70,14 @@ func (t *Table) ListRecentPeers(yield func(*Peer) bool) {
 // GetAppVersion returns the peer's latest application version, or zero if it has never been heard from.
 func (p *Peer) GetAppVersion() uint64 { return p.state.AppVersion }
 
+// GetMinAppVersion returns the lowest of limit and the application versions of the peers of links.
+func (t *Table) GetMinAppVersion(links []*raft.Link, limit uint64) uint64 {
+	for _, link := range links {
+		limit = min(limit, t.GetPeer(link).GetAppVersion())
+	}
+	return limit
+}
+
 // GetBoot returns the boot of the peer's latest frame, or zero.
 func (p *Peer) GetBoot() wire.BootID { return p.boot }
 

@@ -152,7 +152,7 @@ func (t *Tracker) appendProposals() {
 
 // appendProposal appends call, or its batch, to the leader's log. It reports whether the call must stay pending.
 func (t *Tracker) appendProposal(call *request.Request) bool {
-	if !t.EnforceFence(call) {
+	if !t.EnforceFence(call) || call.Fence != 0 && call.EntryKind == wire.EntrySession && !t.enforceAppVersion(call) {
 		return false
 	}
 	batch := call.ListBatch()

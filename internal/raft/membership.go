@@ -215,7 +215,7 @@ func (r *Replica) listPromotable() []wire.Member {
 	}
 	consider(r.getSelf(), r.canApply())
 	for _, f := range r.leadership.followers {
-		isReady := r.isServing(f) && f.match >= r.membership.Position.Index
+		isReady := r.isServing(f) && f.match >= r.membership.Position.Index && !r.mayHideBacklog(f)
 		consider(wire.Member{Host: f.link.Host, Replica: f.replica}, isReady)
 	}
 	if len(members) == 0 || !r.hasQuorumSinceReplacement() {

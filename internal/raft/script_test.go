@@ -186,15 +186,19 @@ func (s *script) expireTimer(h *scriptHost) {
 	}
 }
 
-func TestScriptWithBatchesReachesTheFastPath(t *testing.T) {
-	s := newScript(true)
-	for _, line := range []string{"init voters=3", "elect 1 2 3", "propose 1 data=a", "deliver 1 2 kind=Append"} {
+func (s *script) executeLines(t *testing.T, lines ...string) {
+	for _, line := range lines {
 		command, arguments, err := datadriven.ParseLine(line)
 		if err != nil {
 			t.Fatal(err)
 		}
 		s.execute(t, &datadriven.TestData{Cmd: command, CmdArgs: arguments})
 	}
+}
+
+func TestScriptWithBatchesReachesTheFastPath(t *testing.T) {
+	s := newScript(true)
+	s.executeLines(t, "init voters=3", "elect 1 2 3", "propose 1 data=a", "deliver 1 2 kind=Append")
 	r := s.hosts[1].replica
 	if last, _ := r.GetStreamedIndexes(); last != 3 || r.log.last != 2 {
 		t.Errorf("the follower's records end at %d and its own log at %d, expected 3 and 2", last, r.log.last)
