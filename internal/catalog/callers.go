@@ -113,7 +113,7 @@ func (a *Agent) startRequest(c *caller, received forwardedRequest) *inboundReque
 	isExcluded := r.Host != c.host && a.registry.CheckAdmission(r.Host, &identity.HandshakeInfo{
 		IsNew: r.Request.IsNew, JoinedAt: r.Request.JoinedAt,
 	}) != nil
-	isExcluded = isExcluded || !s.state.AdmitsRegistration(r.Request.Command.Registration, known.Lineage)
+	isExcluded = isExcluded || !s.state.AdmitsRegistration(r.Request.Command.Registration)
 	if isExcluded || !a.checkForwardedRegistration(c.host, received) || r.Lineage != known.Lineage && !r.Request.Command.IsEmpty() {
 		r.response = &exchangeResponse{ID: r.Request.ID, IsRefused: true}
 		return r

@@ -11,8 +11,10 @@ Found by a model that tested upgrades. Two hosts of this release and one of 0.5.
 - The transport's tick closes a connection whose version is below the minimum. A tick also covers a handshake that overlaps the change, which one call at the change would miss.
 - A member of the catalog refuses a registration below the minimum before it proposes it. A refusal in `Apply` would make an old replica of the catalog diverge.
 
-**Cost.** One read of the minimum in each tick of the transport. An old host may get frames for one more tick, and halt at an entry that it cannot read until it is upgraded.
-A member whose state is still empty refuses old hosts in any cluster, and they try again.
+**Cost.** One read of the minimum in each tick of the transport.
+
+**What remains.** An old host that is no initial voter, and is connected during `InitCluster`, gets frames for one more tick. In a run it took the incarnation and
+stored the minimum, failed every later handshake, and worked once it was upgraded. A member whose replica lags behind the finalization still proposes its registration.
 
 **Tests.** `TestInitWaitsForAnInitialVoterWithAnOlderProtocolVersion`, `TestRaisedMinimumVersionClosesOnlyOlderConnections`,
 `TestMemberRefusesARegistrationBelowTheMinimumProtocolVersion`.

@@ -40,16 +40,12 @@ func decodeCommand(data []byte) (c Command, err error) {
 	return c, err
 }
 
-// AdmitsRegistration reports whether the host of r speaks the minimum protocol version, which the first command of a new
-// cluster with lineage sets. Members check that before they propose, because an earlier release applies every registration.
-func (s *State) AdmitsRegistration(r *Registration, lineage uint64) bool {
+// AdmitsRegistration reports whether the host of r speaks the minimum protocol version. Members check that before they
+// propose, because an earlier release applies every registration.
+func (s *State) AdmitsRegistration(r *Registration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	minVersion := s.MinProtocolVersion
-	if s.Version == 0 && !NeedsReconstruction(lineage) {
-		minVersion = CurrentRules
-	}
-	return r == nil || r.MaxProtocolVersion == 0 || r.MaxProtocolVersion >= minVersion
+	return r == nil || r.MaxProtocolVersion == 0 || r.MaxProtocolVersion >= s.MinProtocolVersion
 }
 
 // selectRules lowers c.Rules to what every host speaks. A new cluster has no earlier release to roll back to, so its
