@@ -56,6 +56,7 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 		return nil, m.haltErr
 	}
 	work.Snapshot.TrailingCount = work.Snapshot.Position.Index - min(m.commandIndex, work.Snapshot.Position.Index)
+	m.recordCommandStart(&work.Snapshot)
 	if m.Database != nil {
 		// Also for a full snapshot: a database that is behind the snapshot at a restart needs a Restore.
 		durableIndex, err := m.syncDatabase()
@@ -67,7 +68,6 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 			return bytes.NewReader(header), err
 		}
 	}
-	m.recordCommandStart(&work.Snapshot)
 	view, err := m.openStateView(m.sessions.EncodeHeader())
 	if err != nil {
 		return nil, err

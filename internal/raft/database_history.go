@@ -43,10 +43,9 @@ func (r *Replica) ContradictsLastCommand(start wire.TermStart, commandIndex uint
 	if isKnown || start.ID == 0 || start.Position.Index > r.log.base.Index || commandIndex > r.snapshot.Position.Index {
 		return false
 	}
-	// The start of the last command's term is never forgotten. A tag may also name a term that began after that command.
-	_, isCommandStartKnown := r.findCommandStart(&r.snapshot)
-	return commandIndex > r.snapshot.GetCommandIndex() ||
-		commandIndex == r.snapshot.GetCommandIndex() && isCommandStartKnown && start.Position.Index <= commandIndex
+	// Replica.termStarts has gaps, so only the snapshot identifies the last command's term. A tag may also name a later term.
+	isOfOtherTerm := r.snapshot.CommandStart.ID != 0 && start != r.snapshot.CommandStart && start.Position.Index <= commandIndex
+	return commandIndex > r.snapshot.GetCommandIndex() || commandIndex == r.snapshot.GetCommandIndex() && isOfOtherTerm
 }
 
 // SetDatabaseTagged sets wire.HardState.DatabaseTagged.

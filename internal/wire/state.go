@@ -115,8 +115,8 @@ type Snapshot struct {
 	StagedID uint64
 	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
 	TrailingCount uint64
-	// CommandStart, if not zero, is the start of the term of the last command, which precedes that of Position. Only a
-	// snapshot that can restore a database has it, and only once protocol version 6 is finalized.
+	// CommandStart, if not zero, is the start of the term of the last command, which precedes that of Position. Only the
+	// snapshot of a database has it, and only once protocol version 6 is finalized.
 	CommandStart TermStart
 	Provenance
 }

@@ -22,11 +22,17 @@ and the `Restore` stores it as the tag. That costs about 25 bytes in such a snap
 | Remember every start since the last command | Rejected on paper. An idle group's checkpoint would grow with each election |
 | Derive the tag of a `Restore` from the starts that the replica knows | Rejected on paper. That list has gaps, so the last start before the command may be of an earlier term, and the replica would refuse its own database |
 
+**A regression of the first fix.** It took the last known start before the last command for that of the command's term. After the
+installation of a snapshot, the known starts have gaps. So hosts refused their own databases, and three of five voters served nothing. A model
+showed that on real processes. The comparison now uses only the start that the checkpoint itself records, and refuses nothing without one.
+Test: `TestGapInTheTermStartsDoesNotContradictTheLastCommand`.
+
 **What remains.**
 
 - A copy's database whose tag names a term after its last command, whose last command has the same index as the original's, and whose label is
   acceptable. Such a tag comes from a `Restore` by release 0.5.0, from a snapshot of that release or of a backup, or from the first tag of a
-  database from 0.4.0. The replica's own database can have the same kind of tag, and must open.
+  database from 0.4.0. The replica's own database can have the same kind of tag, and must open. A fix that was not built: store a new tag in the label
+  before the replica forgets the old one's term, and then refuse every forgotten tag.
 - An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a tag too.
   Finalizing, which the next upgrade requires, ends that.
 
