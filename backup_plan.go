@@ -24,7 +24,7 @@ type backupGroups map[GroupID]*backup.Group
 // listBackupGroups returns the groups that options select, in ascending order. It records in header which
 // groups that leaves out.
 func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions, header *storage.BackupHeader) ([]backup.Group, error) {
-	groups, usedIDs, catalogErr := h.readCatalogGroups(ctx, options.AllowStale)
+	groups, usedIDs, catalogErr := h.readCatalogGroups(ctx, options.AllowStale, header)
 	if catalogErr != nil {
 		if ctx.Err() != nil || errors.Is(catalogErr, ErrClosed) {
 			return nil, catalogErr
@@ -67,8 +67,10 @@ func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions, hea
 
 // readCatalogGroups returns an error, and what it has got, unless the catalog knows every group. allowStale adds the groups
 // that this host stores, and that the catalog has forgotten. usedIDs includes the destroyed groups, and is nil if the
-// catalog may lack any.
-func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups backupGroups, usedIDs map[wire.GroupID]bool, err error) {
+// catalog may lack any. It sets the MaxRecordedTerm of header.
+func (h *Host) readCatalogGroups(
+	ctx context.Context, allowStale bool, header *storage.BackupHeader,
+) (groups backupGroups, usedIDs map[wire.GroupID]bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogWaitTimeouts*max(h.config.ElectionTimeout, time.Second))
 	defer cancel()
 	groups = backupGroups{}
@@ -81,6 +83,9 @@ func (h *Host) readCatalogGroups(ctx context.Context, allowStale bool) (groups b
 		usedIDs = catalog.CollectUsedIDs(records)
 	}
 	for _, record := range records {
+		if header.IsProtocol6Finalized { // the previous release cannot read the field
+			header.MaxRecordedTerm = max(header.MaxRecordedTerm, record.Term, record.MinTerm)
+		}
 		if record.State == catalogstate.GroupCreated {
 			groups[GroupID(record.ID)] = new(host.DescribeBackupGroup(record))
 		}

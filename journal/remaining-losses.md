@@ -81,7 +81,7 @@ Without the flag the command refuses. The flag states that the group has not mov
 
 Test: `TestGroupThatHasMovedToASkippedHostDoesNotServeTwice`.
 
-## Fencing tokens: one requested, one open
+## Fencing tokens: one requested, the rest open
 
 - **`--trust-clock` after a run whose clock or `--used-term` was ahead: requested, and [impossible](bugs/terms-after-a-clock-that-was-ahead.md).** The command
   refuses without one of the two flags. A true `--used-term` [now covers later groups too](bugs/later-group-lowers-terms.md).
@@ -94,7 +94,12 @@ Test: `TestGroupThatHasMovedToASkippedHostDoesNotServeTwice`.
   no fix works without such a statement. Host 1 is down, and (a) nothing happens, or (b) `restore-group --used-term --skip-hosts 1` runs. The other hosts are
   then lost, and host 1 has the same disk in both. A required flag would therefore only turn this case into the first one. It was not built.
 
-Tests: `TestRestoreWithTrustClockExceedsTheTermsOfOneWhoseClockWasAhead`, `TestSuccessorOfAForgottenGroupExceedsTheUsedTermOfItsRestore`.
+- **Each re-creation of an id adds a second of the clock to its terms: narrowed.** [A backup now has those terms](bugs/backup-omits-destroyed-terms.md). Re-creations after the
+  backup remain, if the restore comes within that many seconds. A group that has ended its own log could continue from its last term instead, which changes the catalog's rules.
+- **A rollback of every host to 0.5.0 deletes the bound of `--used-term`: open.** That release rewrites the registry without it. `recover --finalize` does not help, since it finalizes
+  only protocol 6. A fix finalizes protocol 7 offline, or stores the bound in a record that 0.5.0 keeps. Neither was built.
+
+Tests: `TestRestoreExceedsTheTermsOfRecreationsAfterTheBackup`, `TestUsedTermOfARecoveryOutlastsARollbackOfTheRelease`, `TestRestoreWithTrustClockExceedsTheTermsOfOneWhoseClockWasAhead`, `TestSuccessorOfAForgottenGroupExceedsTheUsedTermOfItsRestore`.
 
 ## `groups destroy --force` beside a disconnected majority: requested, and impossible
 
@@ -105,8 +110,9 @@ Test: `TestGroupThatIsDestroyedByForceAcknowledgesNoWrite`.
 
 ## Recovery commands that give up entries: requested
 
-`recover`, `accept-loss`, `restore`, `restore-group`, `--last-index` and `backup --allow-stale` exist to continue without some entries. Nothing can count those:
-the survivor's disk, or the backup, is the same whether the lost hosts committed no further entry or a million. The commands name the last index that is kept.
+`recover`, `accept-loss`, `restore`, `restore-group`, `--last-index` and `backup --allow-stale` exist to continue without some entries. Nothing can count those that only lost hosts had:
+the survivor's disk, or the backup, is the same whether they committed no further entry or a million. Those that `--last-index` drops from a backup, and those of a
+group that has committed its end, could be counted, and are not. The commands name the last index that is kept.
 
 After `recover`, a group has one voter until its learners have caught up. A write in that time is on a majority of the voters, as promised, and is
 lost with the survivor's disk. [`status --wait healthy` now waits for the second voter](bugs/healthy-with-one-copy.md).
@@ -171,3 +177,23 @@ Test: `TestBackupCapturesAllGroupsAtOneInstant`.
 The server proposes an HTTP request once. Without `Idempotency-Key`, a repeated request has the bytes of a new command, so only the caller can tell them apart.
 `OperationProposeIdempotent` is the caller's statement that a second application is harmless, and `MinIndex` asks for any state from that index on. The Go client's
 defaults apply a command at most once, and read linearizably.
+
+## Fixes that the first reading overlooked: open
+
+A second model checked the arguments above. Where it names a fix, the verdict is open, whatever the section says. None of these was built.
+
+| Case | Fix, and its cost |
+|---|---|
+| `rsync --inplace` or `cp -a` over a directory | The other run is `chown -R`, which is no crash, cut or wipe. A host could withhold its votes after a change of the inodes' change times. Kubernetes' `fsGroup` can cause that at each start. Only a volume's snapshot is impossible |
+| A conflict that cannot be compared | Move the log to the quarantine before a snapshot replaces it. That costs space after ordinary catch-ups |
+| An empty host beside a retired cluster | An incarnation in the configuration separates the runs, and so does refusing `init` with the default cluster id |
+| `adopt --confirm` on an outdated copy | The directory could withhold its votes until every member has answered, or is named as lost or skipped. A move while a host is down then needs a flag |
+| `groups destroy --force` | The acknowledgement cannot be prevented, but a returning replica whose log has grown could stop and keep its data |
+| A diverged leader's snapshot | Keeping the log only in a dispute stalls no healthy cluster, and was not tried alone. The last correct state could also go to the quarantine, at the cost of its space |
+| No majority of hashes | The hosts know that some answers are wrong, and could refuse them all |
+| `pebblestore` has no hash | A chained hash of the operations of each entry needs no old values. It misses damaged tables, and all versions must write the same operations |
+| A backup of groups that exchange items | Fixing every group's index in one round first would shorten the window to that round |
+| An HTTP proposal without `Idempotency-Key` | Omitting the key is no statement. The server could refuse such a request unless it opts out, which breaks callers |
+
+It also corrected three statements. Nobody has requested anything for an image at its original's address, so that case is only impossible. A `Snapshot` that omits a
+field diverges with a deterministic `Apply`. And `OperationProposeIdempotent` needs a duplicate to be harmless even after later commands.

@@ -12,6 +12,7 @@ func (h *BackupHeader) visitFields(c *wire.FieldCodec) {
 	c.VisitBool(wire.Ignorable(2), &h.ListsOmittedGroups)
 	wire.VisitList(c, wire.Ignorable(3), &h.OmittedGroups)
 	c.VisitBool(wire.Required(4), &h.IsProtocol7Finalized)
+	wire.VisitUvarint(c, wire.Ignorable(5), &h.MaxRecordedTerm)
 }
 
 // A group with a tagged field, also in its snapshot's description, is stored as backupRecordTaggedGroup.

@@ -64,6 +64,8 @@ type BackupHeader struct {
 	// ListsOmittedGroups says that OmittedGroups holds every other id that the cluster has used. See SetOmittedGroups.
 	ListsOmittedGroups bool
 	OmittedGroups      []wire.GroupID
+	// MaxRecordedTerm is the highest term in the catalog's records, which include the destroyed groups, or zero.
+	MaxRecordedTerm uint64
 	// These are the fields of Host's wire.HostState.
 	IsProtocol6Finalized, IsProtocol7Finalized bool
 }

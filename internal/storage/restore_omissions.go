@@ -11,7 +11,7 @@ type Omissions struct {
 	Groups []wire.GroupID // ascending
 	// IsIncomplete says that a backup has no list of its omitted groups, so that any other id may have been used too.
 	IsIncomplete bool
-	// MinTerm is the highest term of a restored group.
+	// MinTerm is at least the highest term of a restored group, and exceeds those that the catalog had recorded.
 	MinTerm uint64
 }
 
@@ -20,6 +20,7 @@ func (r *restorer) describeOmissions() (omissions Omissions) {
 	var ids []wire.GroupID
 	for _, header := range r.headers {
 		omissions.IsIncomplete = omissions.IsIncomplete || !header.ListsOmittedGroups
+		omissions.MinTerm = max(omissions.MinTerm, header.MaxRecordedTerm+RecoveryIncrement)
 		ids = append(ids, header.OmittedGroups...)
 		for _, group := range header.Groups {
 			ids = append(ids, group.ID)

@@ -119,3 +119,35 @@ func TestSuccessorOfAForgottenGroupExceedsTheUsedTermThatASurvivorHasReceived(t 
 		c.expectGroupTermAbove(7, 2, usedTerm)
 	})
 }
+
+// recreateGroup creates and destroys group 7 so often that its terms are ahead of the clock, and returns its last term.
+func (c *directoryCluster) recreateGroup() (term uint64) {
+	c.usesCallback = true
+	c.restartHosts(1)
+	c.waitForVoters(1)
+	for range 60 {
+		c.createGroup(1, 7, 1)
+		term = c.commitCommand(1, 7, "fenced").Term
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 7))
+	}
+	expectTrue(c.T, term > uint64(time.Now().Add(recoveryBound).UnixMicro()), "term %d is not ahead of the clock", term)
+	return term
+}
+
+// expectRestoredSuccessorAbove restores backup with TrustClock, and creates group 7, whose term must exceed usedTerm.
+func (c *directoryCluster) expectRestoredSuccessorAbove(backup []byte, usedTerm uint64) {
+	restored, err := restoreWithUsedTerm(c.T, "restored", backup, 0)
+	c.checkError(err)
+	restored.usesCallback = true
+	restored.startHosts(1)
+	restored.waitForVoters(1)
+	restored.createGroup(1, 7, 1)
+	restored.expectGroupTermAbove(1, 7, usedTerm)
+}
+
+func TestRestoreExceedsTheTermsOfADestroyedGroup(t *testing.T) {
+	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
+		usedTerm := c.recreateGroup()
+		c.expectRestoredSuccessorAbove(c.takeBackup(1, termraft.BackupOptions{}), usedTerm)
+	})
+}
