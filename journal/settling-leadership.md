@@ -51,7 +51,7 @@ Times are in ms.
 | A starved host, and jitter on the others: the same | 111; 2,902 | 60; 425. 19; 132. 74; 1,297 |
 
 The last run of each starved host is of a build whose probation advances during the final 3 s in which a host is recovering. That met a test's bound of
-4.5 s for a first return, but a first probation of 1.5 s can then be over before the host is normal: it got 52 groups at once.
+4.5 s for a first return, but a first probation of 1.5 s can then be over before the host is normal: it got 52 groups at once. It was undone.
 
 ## Not solved
 

@@ -127,14 +127,10 @@ func (s *PriorityTracker) updateRecovery(now time.Duration, sample *health.Sampl
 	if isUnstable || hasResidualWait {
 		s.unstableUntil = now + minPenalty
 	}
-	switch {
-	case now < s.slow.until:
-	case hasResidualWait:
+	if hasResidualWait && now >= s.slow.until {
 		s.probation.prolong(sample.Elapsed)
-		fallthrough
-	case isUnstable:
-		s.probation.pausedUntil = s.unstableUntil
-	case now >= max(s.failure.until, s.probation.pausedUntil):
+	}
+	if now >= s.getPenaltyEnd() {
 		s.probation.advance(sample.Elapsed)
 	}
 	if s.probation.isActive() {

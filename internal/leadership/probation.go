@@ -15,8 +15,6 @@ type probation struct {
 	// withheldShare is the part of a peer's load that the host may not take yet. It falls from 1 to 0 within duration.
 	withheldShare float64
 	duration      time.Duration
-	// pausedUntil follows a delay that has outlasted the penalty.
-	pausedUntil time.Duration
 	// residualWaitTest finds the smaller wait that remains once a slow host has handed over its groups.
 	residualWaitTest sustainedTest
 }

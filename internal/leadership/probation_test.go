@@ -21,8 +21,7 @@ func (h *trackedHost) measureProbation() (duration time.Duration) {
 
 func TestProbationGrowsWithEachRelapse(t *testing.T) {
 	h := newTrackedHost(t)
-	// The first one begins while the residual wait still keeps the host recovering for 0.4 s.
-	for _, expected := range []time.Duration{1100 * time.Millisecond, 4500 * time.Millisecond, 10500 * time.Millisecond} {
+	for _, expected := range []time.Duration{1500 * time.Millisecond, 4500 * time.Millisecond, 10500 * time.Millisecond} {
 		h.expectWorstPriority(2*time.Second, longWait, wire.PrioritySlow)
 		if offset := h.GetLoadOffset(); offset != h.sample.PeerLoad {
 			t.Fatalf("a slow host has the offset %d, expected %d", offset, h.sample.PeerLoad)

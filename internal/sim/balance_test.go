@@ -285,8 +285,9 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 			s.waitUntil(20*electionTimeout, "the return of leaders", func() bool { return leaderCount.Load() >= 2 })
 			delays = append(delays, s.now-endedAt)
 		}
-		// The penalties are 3, 6 and 12 s. A host that is still unstable extends the first by about a second.
-		isDoubling := delays[0] < 4500*time.Millisecond && delays[1] > 6*time.Second && delays[2] > 12*time.Second
+		// The penalties are 3, 6 and 12 s. A host that is still unstable extends the first by about a second, and its
+		// probation by up to 1.5 s.
+		isDoubling := delays[0] < 6*time.Second && delays[1] > 6*time.Second && delays[2] > 12*time.Second
 		s.require(isDoubling, "the leaders returned after %v", delays)
 	})
 }
