@@ -1,0 +1,10 @@
+# Slow directory syncs stop the measurements of the volume
+
+- **Found by:** a model that tested the log.
+- **Symptom:** With directory syncs of 250 ms and 30 MB/s of proposals, no host measured its volume for 15 s. All then refused proposals
+  with `ErrDiskFull` for 1.3 s, on half-empty volumes.
+- **Cause:** With overlapping writes, every tick requests a progress marker. If that takes longer than a tick, the inner loop of
+  `runMaintenance` never ends, while the event loop charges every write to the last measurement.
+- **Fix:** None yet, and none was tried. Each turn of the outer loop should run one `Maintain`.
+- **Test:** `TestVolumeIsMeasuredDespiteSlowDirectorySyncs` is expected to fail, and passes with directory syncs of 20 ms. It shows the
+  missing measurement, not the refusal.

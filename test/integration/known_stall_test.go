@@ -1,0 +1,63 @@
+package termraft_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+)
+
+// See journal/bugs/repeated-registrations-evict-clients.md. All clients together need three quarters of the group's slots.
+func TestRepeatedRegistrationsEvictNoOtherClient(t *testing.T) {
+	const sessionCount, window, applyDuration, overloadDuration = 100, 500, 2500 * time.Millisecond, time.Minute
+	knownissue.ExpectFailure(t, "the idle client was evicted", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			leader := c.setLeader(1)
+			idleClient, err := leader.RegisterClient(t.Context(), 1)
+			requireNoError(t, err)
+			overloadEndAt := time.Now().Add(overloadDuration)
+			for _, host := range c.GetHostIDs() {
+				c.GetStateMachine(host, 1).setHook(stepApply, func() error {
+					time.Sleep(min(applyDuration, time.Until(overloadEndAt)))
+					return nil
+				})
+			}
+			var callers sync.WaitGroup
+			for index := range sessionCount {
+				session, err := leader.NewSession(window)
+				requireNoError(t, err)
+				callers.Go(func() {
+					time.Sleep(7*time.Second + time.Duration(index)*100*time.Millisecond)
+					_, err := session.Propose(newTimeout(t, 2*overloadDuration), newPayload(0))
+					expectTrue(t, err == nil, "the call of a session has ended with %v, expected nil", err)
+				})
+			}
+			for ; time.Now().Before(overloadEndAt); time.Sleep(time.Second) {
+				leader.ProposeAsync(newPayload(0))
+			}
+			callers.Wait()
+			_, err = leader.ProposeOnce(t.Context(), idleClient, 1, newPayload(0))
+			expectTrue(t, !errors.Is(err, termraft.ErrClientEvicted), "the idle client was evicted by %d sessions with a window of %d", sessionCount, window)
+			requireNoError(t, err)
+		})
+	})
+}
+
+// See journal/bugs/survivor-that-missed-its-removal.md.
+func TestSurvivorThatMissedItsRemovalIsReadyAfterARecovery(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 1 is not ready", func(t *testing.T) {
+		runMissedMove(t, 3, 1, func(c *directoryCluster) {
+			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+			c.startHosts(1)
+			c.expectNoAnswers(1, 1)
+			c.recoverSurvivors([]hostID{1, 4}, 2, 3)
+			c.waitForCommands(4, 1, "first", "second")
+			if err := c.hosts[1].WaitReady(newTimeout(c.T, 6*recoveryBound)); err != nil {
+				c.Errorf("host 1 is not ready although group 1 serves: %v", err)
+			}
+		})
+	})
+}

@@ -1,0 +1,106 @@
+package timer
+
+import (
+	"bytes"
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
+)
+
+const testKey, tickPrefix, tickInterval = "lease", "tick ", 4 * time.Second
+
+// timerMachine sets a timer of one tick for each command that is no tick.
+type timerMachine struct {
+	table atomic.Pointer[Table]
+	// replacesTable makes Restore decode into a new table.
+	replacesTable bool
+}
+
+func (m *timerMachine) Apply(entry termraft.Entry) any {
+	if tick, isTick := bytes.CutPrefix(entry.Data, []byte(tickPrefix)); isTick {
+		m.table.Load().ApplyTick(tick)
+	} else {
+		m.table.Load().SetTimer(string(entry.Data), 1)
+	}
+	return nil
+}
+
+func (m *timerMachine) Snapshot() (io.WriterTo, error) {
+	data, err := m.table.Load().MarshalBinary()
+	return bytes.NewReader(data), err
+}
+
+func (m *timerMachine) Restore(input io.Reader) error {
+	data, err := io.ReadAll(input)
+	if err != nil {
+		return err
+	}
+	if m.replacesTable {
+		m.table.Store(NewTable())
+	}
+	return m.table.Load().UnmarshalBinary(data)
+}
+
+// startClusterWithTimer returns three hosts whose group 1 has the timer of testKey, which is due after two ticks.
+func startClusterWithTimer(t *testing.T, replacesTable bool) *termrafttest.Cluster[*timerMachine] {
+	c := termrafttest.NewCluster(t, termrafttest.Config[*timerMachine]{
+		NewStateMachine: func() *timerMachine {
+			m := &timerMachine{replacesTable: replacesTable}
+			m.table.Store(NewTable())
+			return m
+		},
+		NewJobs: func(m *timerMachine) []termraft.Job {
+			return []termraft.Job{m.table.Load().NewJob(tickInterval, tickPrefix)}
+		},
+	})
+	c.Propose(1, []byte(testKey))
+	c.WaitForReplicas(1)
+	return c
+}
+
+func hasTimer(c *termrafttest.Cluster[*timerMachine]) bool {
+	c.WaitForReplicas(1)
+	return c.GetStateMachine(c.WaitForLeader(1), 1).table.Load().HasTimer(testKey)
+}
+
+// See journal/bugs/timer-never-fires.md.
+func TestTimerFiresWhileHostsRestartInTurn(t *testing.T) {
+	const restartCount = 24
+	knownissue.ExpectFailure(t, "the timer has not fired", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithTimer(t, false)
+			for index := range termraft.HostID(restartCount) {
+				c.RestartHost(index%3 + 1)
+				time.Sleep(time.Second)
+			}
+			if hasTimer(c) {
+				t.Errorf("the timer has not fired after %d restarts, one a second, expected it after %v", restartCount, 2*tickInterval)
+			}
+		})
+	})
+}
+
+// See journal/bugs/timer-never-fires.md.
+func TestTimerFiresAfterRestoreHasReplacedItsTable(t *testing.T) {
+	knownissue.ExpectFailure(t, "the timer has not fired", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithTimer(t, true)
+			for _, host := range c.GetHostIDs() {
+				_, err := c.GetGroup(host, 1).Snapshot(t.Context())
+				require.NoError(t, err)
+				c.RestartHost(host)
+				c.WaitForReplicas(1)
+			}
+			if time.Sleep(5 * tickInterval); hasTimer(c) {
+				t.Errorf("the timer has not fired %v after the last restart, expected it within %v", 5*tickInterval, 2*tickInterval)
+			}
+		})
+	})
+}
