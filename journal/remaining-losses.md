@@ -46,9 +46,9 @@ The host has the directory, the flags and the silence of a new cluster's first h
 
 Test: `TestInitOnAnEmptiedHostThatIsCutOffBeginsNoSecondCluster`.
 
-## An empty host beside a retired cluster with the same id: narrowed, and the rest impossible
+## An empty host beside a retired cluster with the same id: open
 
-[Retired hosts now remember that they have met their successor](bugs/retired-hosts-forget-their-successor.md). If they have not, they and the empty host have the
+[A record of having met the successor stalled a rejoin, and was undone](bugs/retired-hosts-forget-their-successor.md). Retired hosts that have not met it and the empty host have the
 disks and messages of a run in which no successor exists, and a replaced disk must rejoin.
 
 Test: `TestEmptyHostDoesNotJoinRetiredHostsThatHaveNotMetTheirSuccessor`.

@@ -5,6 +5,5 @@
   from the finalization on, when no rollback was left.
 - **Cause:** `requireLeaseClock` refuses those commands on purpose, because a late copy could revive a worker or a task. The changelog's
   steps name only the HTTP workers.
-- **Fix:** None yet, and none was tried. The changelog needs a step that quotes the error.
-- **Test:** `TestPlainCommandIsAcceptedOrHasAnUpgradeStep` is expected to fail until the command is accepted, or the changelog quotes the
-  error.
+- **Fix:** The changelog has that step, and quotes the error. Accepting the commands again would bring the late copies back.
+- **Test:** `TestPlainCommandIsAcceptedOrHasAnUpgradeStep` failed without it.
