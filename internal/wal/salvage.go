@@ -13,7 +13,13 @@ import (
 // from that. The loss is reported either way. See journal/bugs/restart-before-a-repair-has-ended.md.
 
 // logEnd describes a group's log just before unreadable records.
-type logEnd struct{ lastIndex, commitIndex uint64 }
+type logEnd struct {
+	lastIndex, commitIndex uint64
+	// lastTerm is the term of entry lastIndex, and nextTerm that of its first successor after the gap. Each is zero if unknown.
+	lastTerm, nextTerm uint64
+	// precedesHardState says that a hard state of the group follows this gap, before the next one.
+	precedesHardState bool
+}
 
 // salvage is the state of the second replay.
 type salvage struct {
@@ -193,7 +199,7 @@ func (s *salvage) applyValidRecords(ordinal uint16, body []byte, frameOffset int
 		isValid := isRecordValid(record, s.index.getSegment(ordinal).number)
 		if !isValid {
 			s.recordGap(followsGap)
-		} else if s.detectRewrite(record); !s.index.applyRecord(record, &decoder, newLocation(ordinal, offset, len(record))) {
+		} else if s.compareWithEnds(record); !s.index.applyRecord(record, &decoder, newLocation(ordinal, offset, len(record))) {
 			if errors.Is(decoder.Err(), wire.ErrUnknownField) {
 				return decoder.Err()
 			}
@@ -204,8 +210,8 @@ func (s *salvage) applyValidRecords(ordinal uint16, body []byte, frameOffset int
 	return nil
 }
 
-// recordGap notes the end of each group's log. A deletion and a later creation are in different frames, each beside a hard
-// state with a new replica id, so only two gaps of several records can hide both.
+// recordGap notes the end of each group's log. A deletion is followed by a hard state, which may keep the replica id. So two
+// gaps may hide a deletion and a creation if a hard state lies between them, or if each has several records.
 func (s *salvage) recordGap(mayHoldSeveralRecords bool) {
 	for _, group := range s.index.groupList {
 		snapshotIndex := group.history.snapshot.Position.Index
@@ -213,7 +219,15 @@ func (s *salvage) recordGap(mayHoldSeveralRecords bool) {
 		if lastIndex == 0 {
 			continue
 		}
-		s.endsAtGaps[group.id] = append(s.endsAtGaps[group.id], logEnd{lastIndex, max(group.commitIndex, snapshotIndex)})
+		end := logEnd{lastIndex: lastIndex, commitIndex: max(group.commitIndex, snapshotIndex)}
+		if starts := group.history.termStarts; len(starts) > 0 {
+			end.lastTerm = starts[len(starts)-1].Term
+		}
+		ends := s.endsAtGaps[group.id]
+		if count := len(ends); count > 0 && ends[count-1].lastIndex == lastIndex && ends[count-1].precedesHardState {
+			s.isRewritten[group.id] = true
+		}
+		s.endsAtGaps[group.id] = append(ends, end)
 		if mayHoldSeveralRecords {
 			if s.indexAtMultiRecordGap[group.id] == lastIndex {
 				s.isRewritten[group.id] = true
@@ -223,13 +237,29 @@ func (s *salvage) recordGap(mayHoldSeveralRecords bool) {
 	}
 }
 
-func (s *salvage) detectRewrite(record []byte) {
+// compareWithEnds notes how record continues its group's log from before the gaps.
+func (s *salvage) compareWithEnds(record []byte) {
 	var decoder wire.Decoder
-	if kind, id := parseRecord(record, &decoder); kind == recordEntries {
-		var header entriesHeader
-		header.readFrom(&decoder)
-		if ends := s.endsAtGaps[id]; len(ends) > 0 && header.first > 0 && header.first <= ends[len(ends)-1].lastIndex {
-			s.isRewritten[id] = true
+	kind, id := parseRecord(record, &decoder)
+	ends := s.endsAtGaps[id]
+	if len(ends) > 0 && kind == recordHardState {
+		ends[len(ends)-1].precedesHardState = true
+	}
+	if len(ends) == 0 || kind != recordEntries && kind != recordRelocatedEntries {
+		return
+	}
+	decoder.ReadUvarint() // the commit index
+	entries := wire.DecodeEntries(&decoder, nil)
+	if len(entries) == 0 {
+		return
+	}
+	first := entries[0].Index
+	if kind == recordEntries && first <= ends[len(ends)-1].lastIndex {
+		s.isRewritten[id] = true
+	}
+	for i := range ends {
+		if end := &ends[i]; end.nextTerm == 0 && first <= end.lastIndex+1 && end.lastIndex+1-first < uint64(len(entries)) {
+			end.nextTerm = entries[end.lastIndex+1-first].Term
 		}
 	}
 }
@@ -244,16 +274,16 @@ func isUntruncatedAt(group *wire.StoredGroup, ends []logEnd) bool {
 	}
 	for _, end := range ends {
 		membership, commitIndex := findMembershipAt(group, end.lastIndex), max(end.commitIndex, 1)
-		// A deletion or a recovery changes the replica id.
+		// A recovery changes the replica id, and so do most deletions.
 		if membership == nil || membership.Position.Index > commitIndex || !slices.ContainsFunc(membership.Voters, isSelf) {
 			return false
 		}
 		if isSoleVoter(membership) {
 			continue
 		}
-		startsTerm := func(start wire.Position) bool { return start.Index == end.lastIndex+1 }
-		isContinued := group.Base.Index < end.lastIndex && end.lastIndex < group.LastIndex && !slices.ContainsFunc(group.TermStarts, startsTerm)
-		if !isSoleVoter(findMembershipAt(group, group.LastIndex)) || end.lastIndex > commitIndex && !isContinued {
+		isContinued := group.Base.Index < end.lastIndex && end.lastIndex < group.LastIndex && end.nextTerm > 0 && end.nextTerm == end.lastTerm
+		latest := findMembershipAt(group, group.LastIndex)
+		if !isSoleVoter(latest) || latest.Lineage != membership.Lineage || end.lastIndex > commitIndex && !isContinued {
 			return false
 		}
 	}

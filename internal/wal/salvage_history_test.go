@@ -244,3 +244,59 @@ func TestSoleVoterKeepsItsEntriesAfterDamageAmongRelocatedRecords(t *testing.T) 
 		})
 	}
 }
+
+// Figure 8 of the Raft paper: a leader replaces entry 3 of term 2 by one of term 1, which the log already has.
+func TestEntriesAreNotJoinedIfTheNextOneHasAnEarlierTerm(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership(wire.Member{Host: 2, Replica: 2})
+	f.writeCommand()
+	for _, term := range []uint64{2, 1} {
+		f.batch.AppendEntries(1, []wire.Entry{{Index: 3, Term: term, Data: make([]byte, 100)}}, 2)
+		f.writeBatch()
+	}
+	flipBitOfLastRecord(t, f.memory, f.log, 1)
+	sole := wire.Membership{Voters: []wire.Member{{Host: 1, Replica: f.replica}}}
+	f.batch.AppendEntries(1, []wire.Entry{{Index: 4, Term: 1}, {Index: 5, Term: 3, Kind: wire.EntryMembership, Data: sole.AppendTo(nil)}}, 4)
+	f.writeBatch()
+	if group := f.restartLog().Groups[0]; group.LastIndex > 3 {
+		t.Fatalf("the log %+v continues after the replaced entry 3", group)
+	}
+}
+
+// A replica keeps its id across a deletion if it has offered that for the group's successor.
+func TestEntriesAreNotJoinedAcrossAHiddenDeletionThatKeepsTheReplicaID(t *testing.T) {
+	for _, isHeaderDamaged := range []bool{false, true} {
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		f.batch.DeleteGroup(1)
+		f.batch.PutHardState(1, wire.HardState{Replica: f.replica, Term: 1, Tombstone: true})
+		f.writeBatch()
+		if last := locateLastFrame(f.log); isHeaderDamaged {
+			f.damageLastHeader()
+		} else {
+			require.NoError(t, f.memory.FlipBit(last.path, (last.start+frameHeaderBytes)*8))
+		}
+		f.lastIndex = 0
+		f.writeMembership(wire.Member{Host: 2, Replica: 2})
+		flipBitOfLastRecord(t, f.memory, f.log, 1)
+		f.writeCommand()
+		if group := f.restartLog().Groups[0]; group.LastIndex > 1 {
+			t.Errorf("with isHeaderDamaged %t, the log %+v combines the entries of two groups", isHeaderDamaged, group)
+		}
+	}
+}
+
+func TestEntriesAreNotJoinedAcrossAHiddenChangeOfLineage(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership(wire.Member{Host: 2, Replica: 2})
+	f.batch.DeleteGroup(1)
+	f.lastIndex = 0
+	f.writeMembership(wire.Member{Host: 3, Replica: 3})
+	f.damageLastHeader()
+	sole := wire.Membership{Lineage: 2, Voters: []wire.Member{{Host: 1, Replica: f.replica}}}
+	f.batch.AppendEntries(1, []wire.Entry{{Index: 2, Term: 1, Kind: wire.EntryMembership, Data: sole.AppendTo(nil)}}, 1)
+	f.writeBatch()
+	if group := f.restartLog().Groups[0]; group.LastIndex > 1 {
+		t.Fatalf("the log %+v combines the entries of two groups", group)
+	}
+}
