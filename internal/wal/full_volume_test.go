@@ -78,3 +78,58 @@ func TestOpenRewritesTheLastFrameWithADepletedReserve(t *testing.T) {
 	memory.Crash(nil)
 	requireThreeEntries(t, memory)
 }
+
+func TestOpenOnAFullVolumeAfterAFrameAsLargeAsTheReserve(t *testing.T) {
+	for name, v := range map[string]struct {
+		reserveBytes   int64
+		isAcknowledged bool
+	}{"acknowledged": {8 << 20, true}, "acknowledged on a small volume": {3 << 20, true}, "power loss before the seal": {8 << 20, false}} {
+		t.Run(name, func(t *testing.T) {
+			memory, isWriting := vfs.NewMemory(), false
+			var crashed *vfs.Memory
+			options := Options{Directory: testDirectory, ClusterID: "test", HostID: 1, Random: newRandom(1)}
+			options.FS = vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+				if isWriting && operation == vfs.OperationWrite && path == sealPath {
+					crashed = memory.Clone()
+				}
+				return nil
+			})
+			log, _ := openTestLog(t, options)
+			log.PlanReclamation(Volume{CapacityBytes: 8 * v.reserveBytes})
+			_, err := log.reserve.ApproachSize(v.reserveBytes, 1<<30)
+			require.NoError(t, err, vfs.SyncFile(memory, testDirectory+"/reserve"), memory.SyncDirectory(testDirectory))
+			var batch Batch
+			batch.AppendEntries(busyGroupID, []wire.Entry{{Index: 1, Term: 1, Data: make([]byte, v.reserveBytes-200<<10)}}, 0)
+			batch.OmitSeal()
+			isWriting = true
+			if require.NoError(t, log.Write(&batch)); v.isAcknowledged {
+				crashed = memory
+			}
+			crashed.Crash(nil)
+			crashed.SetCapacity(crashed.UsedBytes())
+			options.FS = vfs.WithFaults(crashed, func(operation vfs.Operation, path string) error {
+				if v.isAcknowledged && operation == vfs.OperationWrite && path == locateLastFrame(log).path {
+					return syscall.EIO
+				}
+				return nil
+			})
+			reopened, _ := openTestLog(t, options)
+			_, err = reopened.ReadEntries(busyGroupID, 1, 1, 1)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestFrameThatIsLargeForItsVolumeDoesNotOverlap(t *testing.T) {
+	log, _ := openTestLog(t, Options{FS: vfs.NewMemory(), Directory: testDirectory, ClusterID: "test", HostID: 1, Random: newRandom(1)})
+	require.NoError(t, log.raiseFormatVersion(), writeBusyEntry(log, 1))
+	log.PlanReclamation(Volume{CapacityBytes: minFilesPerVolume * 2 * defaultBlockBytes})
+	var batch Batch
+	batch.AppendEntries(busyGroupID, []wire.Entry{{Index: 2, Term: 1, Data: make([]byte, 2*defaultBlockBytes)}}, 0)
+	if batch.OmitSeal(); log.BeginWrite(&batch) != nil {
+		t.Fatal("BeginWrite has accepted a frame that requires a seal")
+	}
+	if log.BeginWrite(buildUnsealedBatch(t, 2)) == nil {
+		t.Fatal("BeginWrite has refused a frame of one block")
+	}
+}

@@ -215,7 +215,7 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if len(r.copiedFrames) == 0 && (r.isLastFrameDurable || r.hasCopyOfLastFrame()) && l.lacksSpaceToCopy(lastFrames) {
+	if len(r.copiedFrames) == 0 && (r.isLastFrameDurable || r.canOverwriteLastFrame()) && l.lacksSpaceToCopy(lastFrames) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
 		if l.lastFrame = r.lastFrame.frameHeader; r.isLastFrameDurable {
@@ -284,8 +284,13 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 	return neededBytes > minSegmentBytes || err == nil && space.FreeBytes+reserveBytes < 2*(neededBytes+l.blockBytes)
 }
 
-// rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment. A power loss may
-// garble last, so it must have a copy.
+// canOverwriteLastFrame reports whether a power loss may garble the last frame, which neither the seal nor the marker names.
+// Above maxUnsealedBytes, such a frame either has a copy or was never acknowledged.
+func (r *recovery) canOverwriteLastFrame() bool {
+	return r.hasCopyOfLastFrame() || r.lastFrame.countFrameBytes() > maxUnsealedBytes
+}
+
+// rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.
 func (l *Log) rewriteInPlace(last *frame) error {
 	handle := l.index.segments[len(l.index.segments)-1].file.handle
 	data := make([]byte, last.countFrameBytes())

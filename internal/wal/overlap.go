@@ -57,7 +57,7 @@ func (l *Log) BeginWrite(batch *Batch) *PendingWrite {
 	}
 	unpaddedBytes := frameHeaderBytes + len(batch.records)
 	frameBytes := int(roundUp(int64(unpaddedBytes), l.blockBytes))
-	if !isAllowed || offset+int64(frameBytes) > fileBytes {
+	if !isAllowed || offset+int64(frameBytes) > fileBytes || l.requiresSeal(int64(frameBytes)) {
 		return nil
 	}
 	p := l.takePendingWrite(file)

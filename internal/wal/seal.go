@@ -20,7 +20,17 @@ const (
 	// The block of the last sealed frame is not written, so a torn seal leaves that frame's seal valid.
 	sealSlotCount = 2
 	sealSlotBytes = defaultBlockBytes
+	// A start on a full volume copies the unsealed last frames into the reserve, which has room for four of maxUnsealedBytes.
+	maxUnsealedBytes = 4 << 20
 )
+
+// requiresSeal reports whether a frame of frameBytes is too large to stay unsealed. A small volume has a smaller reserve.
+func (l *Log) requiresSeal(frameBytes int64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	capacityBytes := l.reclamation.volume.CapacityBytes
+	return frameBytes > maxUnsealedBytes || capacityBytes > 0 && frameBytes > capacityBytes/minFilesPerVolume
+}
 
 // computeSealSeed makes a seal invalid once the log has been rebuilt, restored or adopted, also by a release without seals.
 func (m *metadata) computeSealSeed() uint32 {

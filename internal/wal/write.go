@@ -62,7 +62,7 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	isUnsealed := batch.isUnsealed && deadCount == 0
 	written, err := l.writeBatch(header, batch, isUnsealed || batch.omitsCopy)
 	if l.copies.predecessor = (frameHeader{}); err == nil {
-		err = l.sealFrame(&written, isUnsealed)
+		err = l.sealFrame(&written, isUnsealed && !l.requiresSeal(written.countFrameBytes()))
 	}
 	if err != nil {
 		return fmt.Errorf("write frame %d: %w", header.number, err)
