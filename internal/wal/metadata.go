@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -16,6 +17,12 @@ type fileRecord struct {
 	number   uint64
 	size     int64 // the file is durably at least this long
 	identity vfs.Identity
+}
+
+// patchRecord names the copy of a frame, and the frame's offset in its segment.
+type patchRecord struct {
+	copied progressMarker
+	offset int64
 }
 
 // metadata is the content of the metadata file.
@@ -34,6 +41,8 @@ type metadata struct {
 	// copySeed, if not zero, is the last run's seed. It keeps the frames' copies valid although lossCount or markerIdentity
 	// has changed. A release without copies drops it.
 	copySeed uint32
+	// pendingPatches lists the frames that a start is restoring in place. It is encoded only with a copySeed.
+	pendingPatches []patchRecord
 	// hasLostRecord is encoded as one more loss, which no frame of this run acknowledges.
 	hasLostRecord bool
 }
@@ -63,6 +72,13 @@ func (m *metadata) encode() []byte {
 	}
 	if m.copySeed != 0 {
 		buffer = binary.LittleEndian.AppendUint32(buffer, m.copySeed)
+		if len(m.pendingPatches) > 0 {
+			buffer = wire.AppendUvarint(buffer, uint64(len(m.pendingPatches)))
+		}
+		for _, p := range m.pendingPatches {
+			buffer = wire.AppendUvarint(wire.AppendUvarint(buffer, p.copied.frameNumber), p.copied.segmentNumber)
+			buffer = wire.AppendUvarint(buffer, uint64(p.offset))
+		}
 	}
 	return binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
 }
@@ -92,6 +108,12 @@ func decodeMetadata(content []byte) (metadata, error) {
 	}
 	if d.Len() > 0 {
 		m.copySeed = d.ReadFixed32()
+	}
+	if d.Len() > 0 {
+		for range d.ReadCount(3) {
+			copied := progressMarker{frameNumber: d.ReadUvarint(), segmentNumber: d.ReadUvarint()}
+			m.pendingPatches = append(m.pendingPatches, patchRecord{copied, int64(d.ReadUvarint() & math.MaxUint32)})
+		}
 	}
 	if d.Err() != nil || m.loss > wire.LossDamaged {
 		return metadata{}, fmt.Errorf("%w: file %q is malformed", ErrCorrupt, metadataName)

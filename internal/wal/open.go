@@ -137,7 +137,11 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 			l.metadata.loss = wire.LossDamaged
 		}
 	}
-	if len(r.copiedFrames) > 0 { // a start after a crash needs the copy, until the frame has been written again
+	if l.metadata.pendingPatches = nil; r.detectedLoss != wire.LossDamaged {
+		l.metadata.pendingPatches = listPatches(r.files)
+	}
+	// A start after a crash needs the copies, until their frames have been written again.
+	if len(r.copiedFrames) > 0 || len(l.metadata.pendingPatches) > 0 {
 		l.metadata.copySeed = r.metadata.getCopySeed()
 	}
 	l.allowsFields = l.metadata.version == formatVersion
@@ -178,9 +182,6 @@ func (l *Log) commitRecovery(listing *directoryListing) error {
 // page cache alone, so resumeLog writes each again, as the first frame of a new segment.
 func (l *Log) resumeLog(r *recovery) (err error) {
 	l.files, r.files = r.files, nil
-	if err := l.writePatches(l.files); err != nil {
-		return err
-	}
 	for i, file := range l.files {
 		file.size = r.metadata.files[i].size // a larger size may not be durable
 		file.filledBytes = min(file.filledBytes, file.size)
@@ -193,10 +194,13 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		}
 	}
 	// An earlier build must refuse the directory before it holds a record that this build has encoded.
-	if r.detectedLoss != wire.LossNone || r.metadata.version < untaggedFormatVersion || r.hasNewIdentity {
+	if r.detectedLoss != wire.LossNone || r.metadata.version < untaggedFormatVersion || r.hasNewIdentity || len(l.metadata.pendingPatches) > 0 {
 		if err := l.commitRecovery(&r.listing); err != nil {
 			return err
 		}
+	}
+	if err := l.writePatches(); err != nil {
+		return err
 	}
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
 	lastFrames := r.copiedFrames

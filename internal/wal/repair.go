@@ -14,8 +14,8 @@ type frameGap struct {
 
 // patch is an encoded frame that replaces the bytes at offset of a segment file.
 type patch struct {
-	offset int64
-	data   []byte
+	patchRecord
+	data []byte
 }
 
 // readAt is ReadAt for the file with its patches.
@@ -45,25 +45,51 @@ func (g *frameGap) selectCopies(copies []frame) (chain []frame) {
 	}
 }
 
-// patchGaps adds a patch for each copy that fills one of r.gaps, and reports whether there is one.
+// patchGaps adds a patch for each copy that fills one of r.gaps, and reports whether there is one. It also adds those that an
+// earlier start may have left in the page cache alone.
 func (r *recovery) patchGaps() (hasPatch bool) {
+	for _, pending := range r.metadata.pendingPatches {
+		if i := slices.IndexFunc(r.copies, func(c frame) bool { return c.getMarker() == pending.copied }); i >= 0 {
+			copied := r.copies[i]
+			copied.offset = pending.offset
+			hasPatch = r.addPatch(&copied) || hasPatch
+		}
+	}
 	for _, gap := range r.gaps {
 		previous := gap.previous
 		for _, copied := range gap.selectCopies(r.copies) {
 			if copied.offset = 0; copied.segmentNumber == previous.segmentNumber {
 				copied.offset = previous.offset + previous.countFrameBytes()
 			}
-			file := r.findFileOf(&copied.frameHeader)
-			if file == nil || copied.offset+frameHeaderBytes+int64(len(copied.body)) > file.size {
+			if !r.addPatch(&copied) {
 				break
 			}
-			data := make([]byte, copied.countFrameBytes())
-			copied.encodeInto(data, file.number, copied.offset)
-			copy(data[frameHeaderBytes:], copied.body)
-			file.patches, previous, hasPatch = append(file.patches, patch{copied.offset, data}), copied, true
+			previous, hasPatch = copied, true
 		}
 	}
 	return hasPatch
+}
+
+// addPatch lays copied over the bytes at copied.offset of its segment, and reports whether those exist.
+func (r *recovery) addPatch(copied *frame) bool {
+	file, record := r.findFileOf(&copied.frameHeader), patchRecord{copied.getMarker(), copied.offset}
+	if file == nil || copied.offset+frameHeaderBytes+int64(len(copied.body)) > file.size {
+		return false
+	}
+	data := make([]byte, copied.countFrameBytes())
+	copied.encodeInto(data, file.number, copied.offset)
+	copy(data[frameHeaderBytes:], copied.body)
+	file.patches = append(slices.DeleteFunc(file.patches, func(p patch) bool { return p.patchRecord == record }), patch{record, data})
+	return true
+}
+
+func listPatches(files []*segmentFile) (records []patchRecord) {
+	for _, file := range files {
+		for _, p := range file.patches {
+			records = append(records, p.patchRecord)
+		}
+	}
+	return records
 }
 
 // findFileOf returns the file to which the frame with header was written, or nil.
@@ -76,9 +102,10 @@ func (r *recovery) findFileOf(header *frameHeader) *segmentFile {
 	return findDamagedFrame(r.files, header.logID, func(other frameHeader) bool { return other == *header }).file
 }
 
-// writePatches must precede every change of the copy seed. A power loss may tear a patch, but its copy then still exists.
-func (l *Log) writePatches(files []*segmentFile) error {
-	for _, file := range files {
+// writePatches follows the storing of pendingPatches, and must precede every change of the copy seed. A patch may be torn, or
+// valid in the page cache alone, but its copy then still exists.
+func (l *Log) writePatches() error {
+	for _, file := range l.files {
 		for _, p := range file.patches {
 			if err := l.writeBlocks(file.handle, p.data, p.offset); err != nil {
 				return err
@@ -86,5 +113,6 @@ func (l *Log) writePatches(files []*segmentFile) error {
 		}
 		file.patches = nil
 	}
+	l.metadata.pendingPatches = nil
 	return nil
 }

@@ -114,3 +114,38 @@ func TestOpenOnAFullVolumeKeepsTheOnlyCopyOfAFrame(t *testing.T) {
 		}
 	}
 }
+
+// After a failed sync the patch stays readable, but never becomes durable.
+func TestPatchWhoseSyncHasFailedIsWrittenAgain(t *testing.T) {
+	for isMoved, failureCount := range map[bool]int{false: 1, true: 2} {
+		random, memory := newRandom(1), newTestMemory()
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		require.NoError(t, writeBusyEntry(log, 1), writeBusyEntry(log, 2))
+		damaged := locateLastFrame(log)
+		require.NoError(t, log.Write(buildUnsealedBatch(t, 3)))
+		memory.Crash(nil)
+		if damaged.applyDamage(t, memory, random); isMoved {
+			memory = memory.CloneWithNewIdentity()
+		}
+		for range failureCount {
+			isPatched := false
+			_, _, err := Open(newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+				isPatched = isPatched || operation == vfs.OperationWrite && path == damaged.path
+				if isPatched && operation == vfs.OperationSync {
+					return syscall.EIO
+				}
+				return nil
+			}), random))
+			if !errors.Is(err, syscall.EIO) {
+				t.Fatalf("with isMoved %t, Open returned %v, expected EIO from the patch", isMoved, err)
+			}
+		}
+		if isMoved {
+			require.NoError(t, Adopt(memory, testDirectory))
+		}
+		requireRepairThroughPowerLosses(t, memory, random, 3)
+		if stored, err := (directory{fs: memory, path: testDirectory}).readMetadata(); err != nil || len(stored.pendingPatches) > 0 {
+			t.Fatalf("the metadata has pendingPatches %v and error %v, expected neither", stored.pendingPatches, err)
+		}
+	}
+}
