@@ -136,10 +136,9 @@ func TestSlowHostWithFewCallsHandsOverPromptly(t *testing.T) {
 		startedAt := s.now
 		s.waitUntil(5*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
 		totalDelay += s.now - startedAt
+		s.require(totalDelay/seedCount <= maxMeanDelay, "the handovers of %d seeds take over %v, expected a mean of at most %v",
+			seedCount, totalDelay, maxMeanDelay)
 	})
-	if meanDelay := totalDelay / seedCount; meanDelay > maxMeanDelay {
-		t.Errorf("the mean delay of the handovers is %v, expected at most %v", meanDelay, maxMeanDelay)
-	}
 }
 
 func TestSlowLeaderOfTheOnlyGroupHandsOver(t *testing.T) {
