@@ -99,6 +99,26 @@ func (f *flusher) waitForFlush(position uint64) error {
 	return f.flushUntil(position)
 }
 
+// waitForCompactions returns once another flush has covered position, or level 0 has room for a series of small flushes.
+// During a long compaction, those would make Pebble stop the writes of all groups.
+func (f *flusher) waitForCompactions(position uint64) error {
+	d := f.database
+	for f.flushedPosition.Load() < position && !d.settings.DisableAutomaticCompactions {
+		var sublevelCount int32
+		if err := d.runWrite(func() error { sublevelCount = f.measureSublevels(); return nil }); err != nil {
+			return err
+		} else if int(sublevelCount) < max(minSublevelsForDelay/2, d.settings.L0CompactionThreshold) { // else a compaction is due
+			break
+		}
+		select {
+		case <-time.After(sublevelDelay):
+		case <-f.ctx.Done():
+			return f.getStopCause()
+		}
+	}
+	return nil
+}
+
 func (f *flusher) flushUntil(position uint64) error {
 	select {
 	case f.semaphore <- struct{}{}:
