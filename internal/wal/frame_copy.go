@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -31,6 +30,14 @@ func (m *metadata) getCopySeed() uint32 { return cmp.Or(m.copySeed, m.computeSea
 
 // byteRange is the part of a file from start up to end. The zero value is empty.
 type byteRange struct{ start, end int64 }
+
+// selectDisjointRange returns byteCount bytes at offset zero if those end before r, and otherwise directly after r.
+func (r byteRange) selectDisjointRange(byteCount int64) byteRange {
+	if byteCount > r.start {
+		return byteRange{r.end, r.end + byteCount}
+	}
+	return byteRange{0, byteCount}
+}
 
 // copyWriter is the state of the file of copies. writeMutex guards it.
 type copyWriter struct {
@@ -69,8 +76,8 @@ func runSequentially(first, second func()) {
 
 // renewSeed gives the copies and seals of this run a seed of their own, once the progress marker covers the last frame. A
 // restore that leaves their files in place then invalidates them, even if it changes no file's identity.
-func (l *Log) renewSeed(random *rand.Rand) error {
-	l.metadata.copySeed = random.Uint32() | 1
+func (l *Log) renewSeed(seed uint32) error {
+	l.metadata.copySeed = seed
 	err := l.updateMetadata(nil)
 	if !reserve.IsVolumeFull(err) {
 		return err
@@ -78,6 +85,33 @@ func (l *Log) renewSeed(random *rand.Rand) error {
 	stored, err := l.directory.readMetadata() // it has either seed
 	l.metadata.copySeed = stored.copySeed
 	return cmp.Or(err, l.directory.syncEntries())
+}
+
+// copyRestoredFrames copies the frames that have replaced r.copiedFrames, because no other write of them is valid. The progress
+// marker is about to supersede the old copies, and renewSeed follows that, so it writes one set for each seed. After a
+// failure, the marker still reveals damage to those frames.
+func (l *Log) copyRestoredFrames(r *recovery, nextSeed uint32) {
+	last := &r.copies[len(r.copies)-1]
+	oldCopies, copyBytes := byteRange{r.copies[0].offset, last.offset + last.countFrameBytes()}, int64(0)
+	for _, restored := range r.rewrittenFrames {
+		copyBytes += 2 * restored.countFrameBytes()
+	}
+	target, data := oldCopies.selectDisjointRange(copyBytes), make([]byte, copyBytes)
+	offset := target.start
+	for _, seed := range []uint32{l.metadata.getCopySeed(), nextSeed} {
+		for _, restored := range r.rewrittenFrames {
+			restored.encodeInto(data[offset-target.start:], uint64(seed), offset)
+			copy(data[offset-target.start+frameHeaderBytes:], restored.body)
+			offset += restored.countFrameBytes()
+		}
+	}
+	handle := l.handles.newHandle(l.directory.joinPath(copyFileName))
+	if err := errors.Join(handle.writeAndSync(data, target.start), handle.Close()); err != nil {
+		l.logger.Warn("cannot copy the restored frames", "path", handle.path, "error", err)
+		l.copies.needsNewFile.Store(!reserve.IsVolumeFull(err))
+		return
+	}
+	l.copies.lastCopy = target
 }
 
 // openCopyFile reuses the file of the previous run, once the progress marker covers the last frame.
@@ -156,10 +190,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	if c.predecessor.number != 0 && c.predecessor.countFrameBytes()+frameBytes <= limitBytes {
 		precedingBytes = c.predecessor.countFrameBytes()
 	}
-	target := byteRange{0, precedingBytes + frameBytes}
-	if target.end > c.lastCopy.start {
-		target = byteRange{c.lastCopy.end, c.lastCopy.end + target.end}
-	}
+	target := c.lastCopy.selectDisjointRange(precedingBytes + frameBytes)
 	l.mutex.Lock()
 	isQuiet, isScarce := l.reclamation.isQuiet, l.reclamation.volume.IsScarce
 	l.mutex.Unlock()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -357,4 +358,39 @@ func TestCopiesFromBeforeARestoreAreNoLossWithoutTheLaterMarker(t *testing.T) {
 	}
 	require.NoError(t, Adopt(memory, testDirectory))
 	requireEntriesWithoutLoss(t, memory, 2)
+}
+
+// The power fails at each step from the advance of the progress marker to the end of the next write, and the restored frame is damaged too.
+func TestRestoredFramesAreRestoredAgain(t *testing.T) {
+	for seed := range uint64(20) {
+		random, memory, damagedCount := newRandom(seed), newTestMemory(), 1+int(seed%2)
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		var frames []storedFrame
+		for index := range uint64(3) {
+			require.NoError(t, writeBusyEntry(log, index+1))
+			frames = append(frames, locateLastFrame(log))
+		}
+		memory.Crash(nil)
+		for _, damaged := range frames[len(frames)-damagedCount:] {
+			damaged.applyDamage(t, memory, random)
+		}
+		var crashedDisks []*vfs.Memory
+		isRestored := false
+		log, _ = openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+			if isRestored = isRestored || operation == vfs.OperationRename && strings.HasPrefix(filepath.Base(path), markerPrefix); isRestored {
+				crashedDisks = append(crashedDisks, memory.Clone())
+			}
+			return nil
+		}), random))
+		restored := locateLastFrame(log)
+		if require.NoError(t, writeBusyEntry(log, 4)); len(crashedDisks) == 0 {
+			t.Fatal("the start has not advanced the progress marker")
+		}
+		for _, crashed := range crashedDisks {
+			crashed.Crash(random)
+			restored.applyDamage(t, crashed, random)
+			reopened, _ := openTestLog(t, newTestOptions(crashed, random))
+			require.NoError(t, checkEntry(reopened, busyGroupID, 2), checkEntry(reopened, busyGroupID, 3))
+		}
+	}
 }

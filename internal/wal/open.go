@@ -154,11 +154,15 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	} else {
 		err = l.resumeLog(r)
 	}
+	nextSeed := options.Random.Uint32() | 1
+	if err == nil && r.detectedLoss != wire.LossDamaged && len(r.copiedFrames) > 0 {
+		l.copyRestoredFrames(r, nextSeed)
+	}
 	if err == nil {
 		err = l.advanceMarker()
 	}
 	if err == nil {
-		err = l.renewSeed(options.Random)
+		err = l.renewSeed(nextSeed)
 	}
 	if err == nil {
 		l.openSealFile()
@@ -228,10 +232,14 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		return l.rewriteInPlace(&lastFrames[len(lastFrames)-1])
 	}
 
+	writeLastFrames := func() (err error) {
+		r.rewrittenFrames, err = l.rewriteFrames(lastFrames)
+		return err
+	}
 	if len(lastFrames) == 1 {
-		err = l.rewriteFrames(lastFrames)
+		err = writeLastFrames()
 	} else { // the first one alone would have a new checksum, which the second does not continue
-		err = l.writeToUnlistedFiles(func() error { return l.rewriteFrames(lastFrames) })
+		err = l.writeToUnlistedFiles(writeLastFrames)
 	}
 	if err != nil {
 		return err
@@ -254,8 +262,8 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 	return nil
 }
 
-// rewriteFrames writes consecutive frames again, each as the first of a new segment.
-func (l *Log) rewriteFrames(frames []frame) error {
+// rewriteFrames writes consecutive frames again, each as the first of a new segment, and returns those writes.
+func (l *Log) rewriteFrames(frames []frame) (rewritten []frame, err error) {
 	for i, original := range frames {
 		header := original.frameHeader
 		if header.overlapCount = 0; header.number == 0 {
@@ -266,11 +274,12 @@ func (l *Log) rewriteFrames(frames []frame) error {
 		l.writeOffset, l.frameBuffer = 0, append(make([]byte, frameHeaderBytes), original.body...)
 		written, err := l.writeFrame(header, false)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		l.commitFrame(&written)
+		rewritten = append(rewritten, written.frame)
 	}
-	return nil
+	return rewritten, nil
 }
 
 // lacksSpaceToCopy reports whether a copy of frames might take more than a small part of the reserve.

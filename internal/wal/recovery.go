@@ -23,6 +23,8 @@ type recovery struct {
 	copyFile     *segmentFile // set by readCopies
 	copies       []frame      // the valid ones in copyFile
 	copiedFrames []frame      // consecutive; each is the only frame of one of the last segments, whose file is copyFile
+	// rewrittenFrames are the writes with which Open has replaced copiedFrames or tailFrames.
+	rewrittenFrames []frame
 
 	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame
