@@ -82,11 +82,25 @@ func TestBusyHostSealsFewWritesAndItsLastOne(t *testing.T) {
 		s.require(sealedCount < totalCount/4, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
 		s.waitForUnsealedWrites()
 		// The tick after the seal may write the peers' watermarks, which starts another unsealed tail.
-		unsealedHosts := slices.Clone(s.hosts)
-		s.waitUntil(electionTimeout/10+commitDelay, "a seal on every host", func() bool {
+		const sealTimeout = electionTimeout/10 + commitDelay
+		unsealedHosts, deadline := slices.Clone(s.hosts), s.now+sealTimeout
+		s.waitUntil(sealTimeout, "a seal on every host", func() bool {
 			unsealedHosts = slices.DeleteFunc(unsealedHosts, func(h *host) bool { return len(h.disk.tail.frames) == 0 })
 			return len(unsealedHosts) == 0
 		})
+		requireTails := func(maxFrameCount int) {
+			for _, h := range s.hosts {
+				count := len(h.disk.tail.frames)
+				s.require(count <= maxFrameCount, "host %d has %d unsealed frames, expected at most %d", h.id, count, maxFrameCount)
+			}
+		}
+		s.runFor(deadline - s.now)
+		requireTails(1)
+		s.runFor(sealTimeout)
+		for range 10 {
+			s.runFor(sealTimeout)
+			requireTails(0)
+		}
 	})
 }
 

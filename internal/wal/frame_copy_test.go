@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -392,5 +393,43 @@ func TestRestoredFramesAreRestoredAgain(t *testing.T) {
 			reopened, _ := openTestLog(t, newTestOptions(crashed, random))
 			require.NoError(t, checkEntry(reopened, busyGroupID, 2), checkEntry(reopened, busyGroupID, 3))
 		}
+	}
+}
+
+// See journal/bugs/damage-to-a-frame-and-its-copy.md.
+func TestDamageToTheBodiesOfTheLastFrameAndItsCopyIsReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 0, expected", func(t *testing.T) {
+		memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+		memory.Crash(nil)
+		flipBitOfLastRecord(t, memory, log, busyGroupID)
+		require.NoError(t, memory.FlipBit(copyPath, (log.copies.lastCopy.start+frameHeaderBytes)*8))
+		requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
+	})
+}
+
+// See journal/bugs/restored-frame-has-no-copy.md.
+func TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepairedOrReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "not in the write-ahead log", checkDamageToTheSecondRestoredFrame)
+}
+
+func checkDamageToTheSecondRestoredFrame(t *testing.T) {
+	random := newRandom(1)
+	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+	previous := locateLastFrame(log)
+	require.NoError(t, writeBusyEntry(log, 3))
+	memory.Crash(nil)
+	previous.applyDamage(t, memory, random)
+	locateLastFrame(log).applyDamage(t, memory, random)
+	var crashed *vfs.Memory
+	log, _ = openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && path == copyPath {
+			crashed = memory.Clone()
+		}
+		return nil
+	}), random))
+	crashed.Crash(nil)
+	locateLastFrame(log).applyDamage(t, crashed, random)
+	if reopened, host := openTestLog(t, newTestOptions(crashed, random)); host.Loss != wire.LossDamaged {
+		require.NoError(t, checkEntry(reopened, busyGroupID, 3))
 	}
 }

@@ -140,7 +140,8 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 		offset int64
 	}
 	var frames []framePosition
-	for model := newHostModel(); len(frames) < 30; {
+	model := newHostModel()
+	for len(frames) < 30 {
 		var batch *Batch
 		batch, model = model.generateBatch(random)
 		require.NoError(t, log.Write(batch))
@@ -157,13 +158,25 @@ func TestDamageAfterCrashIsReported(t *testing.T) {
 				overwriteFile(t, m, position.path, readFiles(t, m, testDirectory)[position.path][:position.offset])
 			},
 		}
-		if i < len(frames)-1 {
-			for name, offset := range map[string]int64{"header": 25, "body": frameHeaderBytes + 1} {
+		for name, offset := range map[string]int64{"header": 25, "body": frameHeaderBytes + 1} {
+			flipBit := func(m *vfs.Memory) { require.NoError(t, m.FlipBit(position.path, (position.offset+offset)*8)) }
+			if i < len(frames)-1 {
 				damages[name] = func(m *vfs.Memory) {
-					require.NoError(t, m.FlipBit(position.path, (position.offset+offset)*8))
+					flipBit(m)
 					destroyCopies(t, m)
 				}
 			}
+			t.Run(name+" beside the copies", func(t *testing.T) {
+				damaged := memory.Clone()
+				flipBit(damaged)
+				for range 2 { // the second start reads what the first has written
+					reopened, host := openTestLog(t, newTestOptions(damaged, random))
+					if host.Loss != wire.LossDamaged {
+						requireOneOf(t, reopened, host, model)
+					}
+					damaged.Crash(nil)
+				}
+			})
 		}
 		for name, applyDamage := range damages {
 			t.Run(name, func(t *testing.T) {

@@ -1,11 +1,11 @@
-# Damage to the last frame and to its copy looks like a torn write (no fix is possible)
+# Damage to the last frame and to its copy looks like a torn write (open)
 
 **Found by** the design of [the copies](damage-that-resembles-a-torn-tail.md).
 
 **How it shows.** A host acknowledges a sealed write and loses power. Both the frame and its copy are then invalid, and the unsynced seal is gone. The host starts
 without the entry and keeps its vote. If the entry had a bare majority, the hosts that lack it can elect a leader.
 
-## Why no protocol can exclude it
+## Writes that are lost whole: no protocol can exclude it
 
 Take voters A, B and C, and let a host sync any number of records, in any order, before it acknowledges.
 
@@ -26,5 +26,15 @@ So every design either stalls in run 1, or assumes that at least one of B's reco
 | Withhold the vote whenever a start finds an invalid tail | A torn write leaves one, so a power loss of a majority would stop every group. A write that is lost whole leaves none, so run 2 remains |
 | Commit only with all voters | A single crash stops the group |
 | Let peers remember the acknowledgement | They do, in their watermarks. In run 2 only A knows, and it is down |
+
+## Writes that are garbled: a trade-off against latency
+
+This entry first claimed that no fix is possible at all. A model that tested the log showed the gap: it flipped one bit in the body of the frame and one in that of its copy, on one
+of three hosts, and a linearizable read lacked the command. The argument above needs B's records to read as in run 1. Garbled records do so only because the frame and its copy are written
+concurrently, so that one power loss can tear both.
+
+If the second record were written *after* the frame's sync, a power loss could tear only one of the two. An invalid frame beside a second record that is neither valid nor its previous content
+would then prove damage, and run 1 would not stall. That costs two consecutive syncs for each commit while a voter is absent, and on every sole voter. It was not built, so this case is an open bug:
+`TestDamageToTheBodiesOfTheLastFrameAndItsCopyIsReported` is expected to fail.
 
 **What is left.** Damage to one of the two files is repaired or reported. Damage to both loses nothing if all voters had stored the entry, or if a peer that knows of the write answers first.

@@ -16,4 +16,8 @@ the metadata is replaced, and under the new one. The run's first copy leaves tha
 **Rejected on paper.** A copy under the new seed alone leaves the frame without one between the marker's advance and the seed's renewal. Renewing the seed first would invalidate the seals before the marker replaces them.
 Copying at every start adds a sync to each, although the original of the frame remains there.
 
-**What is left.** If a start restores two frames, and the second one is damaged again before this write has ended, its old copy no longer continues the rewritten first one.
+**Open.** If a start restores two frames, and the second one is damaged again before this write has ended, its old copy no longer continues the rewritten first one.
+It is ignored, and its entries are lost silently: `TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepairedOrReported` is expected to fail.
+
+**Failed attempt.** Reporting damage for a valid copy of the next frame that continues nothing. `TestErrorsAndRestartsKeepWrittenBatches` then reported a loss without damage: a start can
+rewrite the last frame and leave such a copy, probably after it could not read that. Recovery would have to recognize the rewritten frame's records in its old copy, and restore the old chain.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -189,6 +191,38 @@ func TestF28DamagedLogDoesNotVote(t *testing.T) {
 			c.damageRecord(2, payload)
 			c.expectNoMajorityWithoutLeader()
 			c.expectLog("level=WARN", "host=2", "damaged")
+		})
+}
+
+// With the copies in place, host 2 either reports the damage or has every entry.
+func TestF28DamagedLogBesideItsCopiesIsReportedOrRestored(t *testing.T) {
+	runCases(t, options{}, map[string]int{"early record": 10, "third last record": 2, "second last record": 1, "last record": 0},
+		func(t *testing.T, c *fixture, laterCount int) {
+			c.setLeader(1)
+			c.CrashHost(3)
+			payload := newPayload(0)
+			c.Propose(1, payload)
+			for range laterCount {
+				c.commit(1, 0)
+			}
+			time.Sleep(5 * electionTimeout)
+			expected := c.GetStateMachine(1, 1).formatState()
+			c.CrashHost(2)
+			c.CrashHost(1)
+			c.flipBit(2, payload)
+			description, err := wal.Inspect(c.GetDisk(2), "/data")
+			requireNoError(t, err)
+			if description.Host.Loss == wire.LossDamaged {
+				c.expectNoMajorityWithoutLeader()
+				return
+			}
+			c.StartHost(2)
+			c.StartHost(3)
+			c.WaitForLeader(1)
+			for _, host := range []hostID{2, 3} {
+				c.WaitUntil("a read succeeds", func() bool { return c.getReplica(host).ReadBarrier(t.Context()) == nil })
+				expectEqual(t, "state without host 1", c.GetStateMachine(host, 1).formatState(), expected)
+			}
 		})
 }
 

@@ -14,8 +14,15 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// damageFrameOf stops host, and damages the headers of the frame that holds command and of the next one.
+// damageFrameOf is damageHeadersOf for a host that also loses the copies of its frames.
 func (c *directoryCluster) damageFrameOf(host hostID, command string) {
+	c.Helper()
+	c.damageHeadersOf(host, command)
+	c.checkError(c.disks[host].Remove(filepath.Join(c.getDataDir(host), "frame-copies")))
+}
+
+// damageHeadersOf stops host, and damages the headers of the frame that holds command and of the next one.
+func (c *directoryCluster) damageHeadersOf(host hostID, command string) {
 	c.Helper()
 	const blockBytes = 4096
 	c.stopHosts(host)
@@ -25,7 +32,6 @@ func (c *directoryCluster) damageFrameOf(host hostID, command string) {
 	frameOffset := int64(bytes.Index(content, []byte(command))) / blockBytes * blockBytes
 	c.checkError(disk.FlipBit(path, frameOffset*8))
 	c.checkError(disk.FlipBit(path, (frameOffset+blockBytes)*8))
-	c.checkError(disk.Remove(filepath.Join(c.getDataDir(host), "frame-copies")))
 }
 
 func (c *directoryCluster) countQuarantinedFiles(host hostID) int {
@@ -74,6 +80,24 @@ func TestSoleVoterKeepsItsQuarantinedLog(t *testing.T) {
 			expectTrue(c.T, fileCount > 0, "the damage was not detected")
 			runVariant(c)
 			expectEqual(c.T, "quarantined file count", c.countQuarantinedFiles(1), fileCount)
+		})
+	})
+}
+
+func TestDamagedHeadersBesideTheCopiesAreReportedOrRestored(t *testing.T) {
+	commands := []string{"damaged command", "second", "third", "fourth"}
+	variants := map[string]string{}
+	for _, command := range commands {
+		variants[command] = command
+	}
+	runVariants(t, variants, func(t *testing.T, command string) {
+		runDeployment(t, 3, placement{1: {1}, 2: {1, 2, 3}}, func(c *directoryCluster) {
+			c.commitAround(commands[0])
+			c.damageHeadersOf(1, command)
+			c.startHosts(1)
+			if c.countQuarantinedFiles(1) == 0 {
+				c.waitForCommands(1, 1, append([]string{"first"}, commands...)...)
+			}
 		})
 	})
 }
