@@ -68,12 +68,13 @@ func (q *commitQueue) recordCompletion(c *Completion) {
 
 // finishPeriod returns the bytes that the host commits within its target latency, or zero if it needs no limit.
 // hasRefusal says that the intake limit has refused a proposal in the period, which has lasted for elapsed.
-func (q *commitQueue) finishPeriod(now, elapsed, electionTimeout time.Duration, hasRefusal bool) (limitBytes int) {
+// isIdle says that the host has no proposal in flight, so its last commits describe no present queue.
+func (q *commitQueue) finishPeriod(now, elapsed, electionTimeout time.Duration, hasRefusal, isIdle bool) (limitBytes int) {
 	burstDuration := electionTimeout / burstDurationDivisor
 	q.bytesPerSecond += (float64(q.period.appliedBytes)/elapsed.Seconds() - q.bytesPerSecond) * min(float64(elapsed)/float64(burstDuration), 1)
 	if q.period.sampledBytes > 0 {
 		q.measureLatency(now, electionTimeout)
-	} else if now-q.sampledAt > commitLifetime*electionTimeout {
+	} else if isIdle || now-q.sampledAt > commitLifetime*electionTimeout {
 		q.isLate = false
 	}
 	q.period = commitPeriod{}

@@ -28,7 +28,7 @@ func (h *committingHost) runFor(duration time.Duration, c Completion) (limitByte
 	for end := h.now + duration; h.now < end; {
 		h.now += commitPeriodDuration
 		h.queue.recordCompletion(&c)
-		limitBytes = h.queue.finishPeriod(h.now, commitPeriodDuration, time.Second, h.hasRefusal)
+		limitBytes = h.queue.finishPeriod(h.now, commitPeriodDuration, time.Second, h.hasRefusal, false)
 	}
 	return limitBytes
 }

@@ -65,7 +65,7 @@ func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, lo
 	if hasRefusal && i.wasBinding || isBacklogLasting || areCallersLasting {
 		i.overloadedUntil = now + burstDuration
 	}
-	limitBytes := load.commits.finishPeriod(now, elapsed, electionTimeout, hasRefusal)
+	limitBytes := load.commits.finishPeriod(now, elapsed, electionTimeout, hasRefusal, load.usedBytes == 0)
 	if limitBytes != 0 { // with room for only one large call, the disks would be idle until the next arrives
 		limitBytes += int(quota.largestBytes.Load()) / 2
 	}

@@ -170,6 +170,32 @@ func TestLatencyWithoutAQueueIsNoOverload(t *testing.T) {
 	}
 }
 
+func TestIdleHostAdmitsABurstAfterOneSlowSync(t *testing.T) {
+	const groupCount, burstCount = 30, 3000
+	runCluster(t, options{groupCount: groupCount}, func(t *testing.T, c *fixture) {
+		c.waitForAllLeaders()
+		leader := c.setLeader(1)
+		time.Sleep(3 * electionTimeout)
+		c.commit(10, 128)
+		for _, host := range c.GetHostIDs() {
+			c.delaySyncs(host, electionTimeout/2)
+			time.AfterFunc(electionTimeout/5, func() { c.delaySyncs(host, 0) })
+		}
+		_, err := leader.Propose(t.Context(), newPayload(128))
+		requireNoError(t, err)
+		time.Sleep(3 * electionTimeout / 2)
+		burst := &streamLoad{seconds: make([]streamCounts, 1)}
+		var futures []*termraft.Future
+		for index := range groupID(burstCount) {
+			futures = append(futures, c.GetGroup(1, index%groupCount+1).ProposeAsync(newPayload(1<<10)))
+		}
+		for _, future := range futures {
+			burst.recordResult(0, future)
+		}
+		burst.expectCommits(t, "burst's", 0, 100)
+	})
+}
+
 // The calls of the groups without a majority wait until their deadline, and would fill the intake limit for good.
 func TestGroupsWithoutAMajorityDoNotProlongAnOverload(t *testing.T) {
 	runCluster(t, options{groupCount: floodGroupCount, configure: limitDiskBandwidth}, func(t *testing.T, c *fixture) {
@@ -208,6 +234,33 @@ func TestOnsetOfAFloodFailsNoHighCall(t *testing.T) {
 			l.addStream(callStream{5 * floodCapacity / floodEntryBytes, floodEntryBytes, termraft.PriorityNormal, 1, floodGroupCount}, 2)
 			l.stop()
 			high.expectCommits(t, "high", 0, 99)
+		})
+	})
+}
+
+// See journal/bugs/distant-majority-starves-window.md. Group 2 makes hosts 2 and 3 peers of host 1, so its majority is near.
+func TestGroupWithADistantMajorityRefusesNoModerateLoad(t *testing.T) {
+	getDelay := func() time.Duration { return 150 * time.Millisecond }
+	delayLinks := wrapConnections(func(conn net.Conn, from, to hostID) net.Conn {
+		if max(from, to) < 4 {
+			return conn
+		}
+		return netfault.AddDelays(conn, getDelay, getDelay)
+	})
+	knownissue.ExpectFailure(t, "the distant group's calls of each second", func(t *testing.T) {
+		runCluster(t, options{hostCount: 5, groupCount: 2, configure: delayLinks}, func(t *testing.T, c *fixture) {
+			const secondCount, callsPerSecond = 15, 30
+			leader := c.setLeader(1)
+			requireNoError(t, leader.RemoveMember(t.Context(), 2))
+			requireNoError(t, leader.RemoveMember(t.Context(), 3))
+			l, stream := c.newLoad(), &streamLoad{seconds: make([]streamCounts, secondCount)}
+			for index := range secondCount * callsPerSecond {
+				future := leader.ProposeAsync(newPayload(1 << 10))
+				l.goroutines.Go(func() { stream.recordResult(index/callsPerSecond, future) })
+				time.Sleep(time.Second / callsPerSecond)
+			}
+			l.stop()
+			stream.expectCommits(t, "distant group's", 5, 98)
 		})
 	})
 }
