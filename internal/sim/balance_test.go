@@ -288,7 +288,7 @@ func TestHostThatRelapsesWaitsLongerForItsLeaders(t *testing.T) {
 		// The penalties are 3, 6 and 12 s. A host that is still unstable extends the first by about a second, and its
 		// probation by up to 1.5 s.
 		isDoubling := delays[0] < 6*time.Second && delays[1] > 6*time.Second && delays[2] > 12*time.Second
-		s.require(isDoubling, "the leaders returned after %v", delays)
+		s.require(isDoubling && delays[2] > 3*delays[0], "the leaders returned after %v", delays)
 	})
 }
 
