@@ -15,7 +15,8 @@ var suspicionDefects = []defect{
 	{"few writes make a host slow", "leadership/slowness.go", "float64(max(noise, minGain))", "float64(minGain)"},
 	{"slow host gets its whole share at once", "loop/frame_output.go", " + l.priority.GetLoadOffset()", ""},
 	{"slow host gets its preferred groups at once", "peer/input.go", ", info.Service.WithheldPermille", ", 0"},
-	{"slow host gets the groups of another at once", "raft/transfer.go", " && !r.isWithheldBy(f)", ""},
+	{"slow host gets the groups of another at once", "raft/transfer.go", " && r.acceptsHandover(f)", ""},
+	{"probations keep the groups on a slow host", "raft/transfer.go", " && r.acceptsHandover(f)", " && !r.isWithheldBy(f)"},
 	{"host with few calls misses its pauses", "loop/timer.go", "if l.priority.IsPossiblyLate() {", "if false {"},
 	{"pin is confirmed during a handover", "raft/transfer.go", "t.delaysPin = true", "_ = t"},
 }

@@ -107,11 +107,20 @@ func (r *Replica) YieldToBetterHost() {
 	case r.environment.TicksPerRound > 1 && r.weight <= maxIdleWeight:
 		// No call gains from the move of thousands of idle groups, which would make the next host slow.
 	case r.environment.Priority == wire.PrioritySlow && !l.pinned:
-		successor := r.selectSuccessorAmong(func(f *follower) bool { return r.isCaughtUp(f) && !r.isWithheldBy(f) })
+		successor := r.selectSuccessorAmong(func(f *follower) bool { return r.isCaughtUp(f) && r.acceptsHandover(f) })
 		if successor != nil && successor.link.Priority > wire.PrioritySlow && !r.awaitsBetterSuccessor(successor) {
 			r.transferTo(successor)
 		}
 	}
+}
+
+// acceptsHandover reports whether the probation of the host of f lets it succeed a slow leader. A normal host also takes a
+// group that it withholds, if that would otherwise stay on the slow host.
+func (r *Replica) acceptsHandover(f *follower) bool {
+	isAlternative := func(other *follower) bool {
+		return other.link.Priority > wire.PrioritySlow && !r.isWithheldBy(other) && r.mayBecomeEligible(other) && !other.link.Down
+	}
+	return !r.isWithheldBy(f) || f.link.Priority == wire.PriorityNormal && !slices.ContainsFunc(r.leadership.followers, isAlternative)
 }
 
 // isWithheld reports whether the group is not among those that a host with withheldPermille takes yet. That limits the

@@ -192,6 +192,27 @@ func TestSlowHostHandsFewGroupsToOneOnProbation(t *testing.T) {
 	})
 }
 
+// Hosts 2 and 3 have both been slow, so no successor has its full share.
+func TestSlowHostHandsOverWhileAllPeersAreOnProbation(t *testing.T) {
+	settings := getManyGroupsSettings(3, 30)
+	settings.disableBalancing = false
+	runScript(t, settings, 2, func(s *script) {
+		s.startClients()
+		s.runFor(5 * electionTimeout)
+		for range 4 { // each relapse lengthens the probation
+			for _, id := range []wire.HostID{2, 3} {
+				s.imposeCPUQuota(id, 3*time.Second)
+				s.waitUntil(3*time.Second, "the verdict", func() bool { return s.getImpairment(id) != "" })
+				s.runFor(6 * time.Second)
+			}
+		}
+		s.require(s.getImpairment(2) == "", "host 2 is %s, expected no impairment", s.getImpairment(2))
+		s.require(s.getStats(1).Leaders.Load() > 10, "host 1 leads %d groups, expected over 10", s.getStats(1).Leaders.Load())
+		s.delayRoutes(s.getHost(1), 3*time.Second)
+		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(1).Leaders.Load() <= 1 }) // one is pinned
+	})
+}
+
 // preferLeader tells every replica that host id is the only one in the leader zones of its group.
 func (s *script) preferLeader(id wire.HostID) {
 	for _, h := range s.hosts {
