@@ -31,15 +31,17 @@ func TestMemberRefusesARegistrationBelowTheMinimumProtocolVersion(t *testing.T) 
 	const older, current = catalogstate.Protocol6Rules, catalogstate.CurrentRules
 	lineage := wire.MakeLineage(0, 1)
 	for _, test := range []struct {
-		minVersion, hostVersion uint64
+		minVersion, hostVersion uint64 // minVersion is zero before the first command
 		isRefused               bool
-	}{{older, older, false}, {current, older, true}, {current, current, false}} {
+	}{{0, current, false}, {older, older, false}, {current, older, true}, {current, current, false}} {
 		member := newFillFixture(t, 2).agents[1]
 		member.environment, member.stored.Catalog.Lineage = discardingEnvironment{}, lineage
 		member.server.state, member.server.group = catalogstate.NewState(func() {}), task.NewGroup(wire.CatalogGroup, nil)
 		member.server.group.PublishState(task.State{Membership: &wire.Membership{Lineage: lineage}})
-		first := catalogstate.Command{CatalogLineage: lineage, Versioning: catalogstate.Versioning{Rules: test.minVersion}}
-		member.server.state.Apply(wire.Position{}, catalogstate.EncodeJSON(&first))
+		if test.minVersion != 0 {
+			first := catalogstate.Command{CatalogLineage: lineage, Versioning: catalogstate.Versioning{Rules: test.minVersion}}
+			member.server.state.Apply(wire.Position{}, catalogstate.EncodeJSON(&first))
+		}
 		received := forwardedRequest{Host: 2, Lineage: lineage, Request: &exchangeRequest{}}
 		received.Request.Command.Registration = &catalogstate.Registration{
 			HostSettings: catalogstate.HostSettings{MaxProtocolVersion: test.hostVersion},

@@ -27,7 +27,6 @@ func (r *replica) checkLoadedTag(work *task.LoadDatabase) {
 // contradictsTag reports whether the database has applied entries of another copy of the cluster.
 func (r *replica) contradictsTag(work *task.LoadDatabase) bool {
 	return work.Tag.Position.Term != 0 && (r.raft.ContradictsState(work.Tag, work.TaggedIndex) ||
-		r.raft.ContradictsLastCommand(work.Tag, work.AppliedIndex) ||
 		work.LoggedStart.ID != 0 && work.LoggedStart != work.Tag)
 }
 

@@ -36,18 +36,6 @@ func (r *Replica) ContradictsState(start wire.TermStart, appliedIndex uint64) bo
 	})
 }
 
-// ContradictsLastCommand reports whether the stored snapshot covers commandIndex, and its last command cannot be that of a
-// state with the tag start. It decides for a start that this replica has compacted and forgotten.
-func (r *Replica) ContradictsLastCommand(start wire.TermStart, commandIndex uint64) bool {
-	_, isKnown := r.findTermStart(start.Position.Term)
-	if isKnown || start.ID == 0 || start.Position.Index > r.log.base.Index || commandIndex > r.snapshot.Position.Index {
-		return false
-	}
-	// Replica.termStarts has gaps, so only the snapshot identifies the last command's term. A tag may also name a later term.
-	isOfOtherTerm := r.snapshot.CommandStart.ID != 0 && start != r.snapshot.CommandStart && start.Position.Index <= commandIndex
-	return commandIndex > r.snapshot.GetCommandIndex() || commandIndex == r.snapshot.GetCommandIndex() && isOfOtherTerm
-}
-
 // SetDatabaseTagged sets wire.HardState.DatabaseTagged.
 func (r *Replica) SetDatabaseTagged(isTagged bool) {
 	r.stateDirty = r.stateDirty || r.state.DatabaseTagged != isTagged
