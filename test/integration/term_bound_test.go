@@ -134,15 +134,36 @@ func (c *directoryCluster) recreateGroup() (term uint64) {
 	return term
 }
 
-// expectRestoredSuccessorAbove restores backup with TrustClock, and creates group 7, whose term must exceed usedTerm.
-func (c *directoryCluster) expectRestoredSuccessorAbove(backup []byte, usedTerm uint64) {
-	restored, err := restoreWithUsedTerm(c.T, "restored", backup, 0)
+// startRestoredHost restores backup with TrustClock, and starts its only host.
+func (c *directoryCluster) startRestoredHost(clusterID string, backup []byte) *directoryCluster {
+	restored, err := restoreWithUsedTerm(c.T, clusterID, backup, 0)
 	c.checkError(err)
 	restored.usesCallback = true
 	restored.startHosts(1)
 	restored.waitForVoters(1)
+	return restored
+}
+
+// expectRestoredSuccessorAbove restores backup, and creates group 7, whose term must exceed usedTerm.
+func (c *directoryCluster) expectRestoredSuccessorAbove(backup []byte, usedTerm uint64) {
+	restored := c.startRestoredHost("restored", backup)
 	restored.createGroup(1, 7, 1)
 	restored.expectGroupTermAbove(1, 7, usedTerm)
+}
+
+// The second backup does not have group 8, so only the clock bounds its terms.
+func TestSecondRestoreExceedsTheTermsOfAGroupThatNoBackupHas(t *testing.T) {
+	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
+		recreatedTerm := c.recreateGroup()
+		first := c.startRestoredHost("first", c.takeBackup(1, termraft.BackupOptions{}))
+		time.Sleep(time.Until(time.UnixMicro(int64(recreatedTerm))) + recoveryBound)
+		backup := first.takeBackup(1, termraft.BackupOptions{})
+		first.createGroup(1, 8, 1)
+		usedTerm := first.expectGroupTermAbove(1, 8, 0)
+		second := first.startRestoredHost("second", backup)
+		second.createGroup(1, 8, 1)
+		second.expectGroupTermAbove(1, 8, usedTerm)
+	})
 }
 
 func TestRestoreExceedsTheTermsOfADestroyedGroup(t *testing.T) {

@@ -32,7 +32,7 @@ func (c *Content) storeOmissions(omissions storage.Omissions) {
 	c.HasUnlistedGroups, c.TermBound = omissions.IsIncomplete, TermBound{Term: omissions.MinTerm}
 	for _, id := range omissions.Groups {
 		c.RestoredGroups = append(c.RestoredGroups, catalogstate.Report{
-			Group: id, Members: catalogstate.Members{Term: omissions.MinTerm}, IsOmitted: true,
+			Group: id, Members: catalogstate.Members{Term: max(omissions.MinTerm, omissions.MinOmittedTerm)}, IsOmitted: true,
 		})
 	}
 }
