@@ -146,7 +146,7 @@ All of these need an `Apply` that is not deterministic, or damaged memory.
 
 Test of the first: `TestDivergedReplicaServesNoReadBeforeTheNextHashCheck`.
 
-## The database of a copy beside the original's log: narrowed, and the rest open
+## The database of a copy beside the original's log: open
 
 See [its entry](bugs/forgotten-term-admits-a-copy.md).
 

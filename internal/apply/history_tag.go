@@ -99,26 +99,11 @@ func (m *Machine) checkRestoredTag() {
 	}
 }
 
-// getCommandStart returns the start of the term of the last command. Its id is zero if it is unknown.
-func (m *Machine) getCommandStart() wire.TermStart {
-	if m.termStart.Position.Index <= m.commandIndex {
-		return m.termStart
-	}
-	return m.commandStart
-}
-
-// recordCommandStart sets the CommandStart of snapshot, which describes the current state.
-func (m *Machine) recordCommandStart(snapshot *wire.Snapshot) {
-	if start := m.getCommandStart(); start.ID != 0 && start.Position.Term < snapshot.Position.Term {
-		snapshot.CommandStart = start
-	}
-}
-
 func (m *Machine) setTag(start wire.TermStart) error {
 	if m.Tagger == nil {
 		return nil
 	}
-	m.commandStart, m.termStart = m.getCommandStart(), start
+	m.termStart = start
 	return guard.Call(func() error {
 		m.Tagger.SetHistoryTag(encodeTag(start))
 		return nil

@@ -83,8 +83,6 @@ type Machine struct {
 	// termStart is the Tagger's current tag, and loadedTerm the term of the one that it had at the start.
 	termStart  wire.TermStart
 	loadedTerm uint64
-	// commandStart is the result of getCommandStart at the last change of termStart.
-	commandStart wire.TermStart
 	// hasInitialTag says that the database had a tag at its load or its last restore.
 	hasInitialTag bool
 }

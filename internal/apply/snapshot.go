@@ -2,7 +2,6 @@ package apply
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -56,7 +55,6 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 		return nil, m.haltErr
 	}
 	work.Snapshot.TrailingCount = work.Snapshot.Position.Index - min(m.commandIndex, work.Snapshot.Position.Index)
-	m.recordCommandStart(&work.Snapshot)
 	if m.Database != nil {
 		// Also for a full snapshot: a database that is behind the snapshot at a restart needs a Restore.
 		durableIndex, err := m.syncDatabase()
@@ -133,17 +131,14 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 		m.halt(err)
 		return err
 	}
-	if work.KeepsState {
-		if work.TermStart.ID == 0 { // the database's own tag may still apply
-			return nil
+	if !work.KeepsState || work.TermStart.ID != 0 { // otherwise the database's own tag may still apply
+		if err := m.setTag(work.TermStart); err != nil {
+			return err
 		}
-		return m.setTag(work.TermStart)
 	}
-	// A replica forgets the terms without a command, and could then not tell their tags from those of a copy of the cluster.
-	if err := m.setTag(cmp.Or(work.CommandStart, work.TermStart)); err != nil {
-		return err
+	if work.KeepsState {
+		return nil
 	}
-	m.commandStart = work.CommandStart
 	m.resumeIndex = 0
 	m.commandIndex = work.Snapshot.GetCommandIndex()
 	m.checkpoint = nil
@@ -159,9 +154,6 @@ func (m *Machine) readSnapshot(work *task.Restore, reader io.Reader) error {
 	if err == nil {
 		m.checkRestoredTag()
 		err = m.storeLabel(work.Snapshot.Membership.Lineage)
-	}
-	if err == nil && work.CommandStart.ID != 0 {
-		err = m.setTag(work.TermStart)
 	}
 	return err
 }

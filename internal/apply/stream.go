@@ -23,7 +23,6 @@ func (m *Machine) openStream(work *task.OpenStream) {
 	}
 	index := work.Snapshot.Position.Index
 	work.CheckIndex, work.Snapshot.TrailingCount = m.findCheckIndex(index), index-m.commandIndex
-	m.recordCommandStart(&work.Snapshot)
 	view, err := m.openStateView(m.sessions.EncodeHeader())
 	if work.Err = err; err != nil {
 		return

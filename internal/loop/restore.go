@@ -39,7 +39,6 @@ func (l *Loop) startRestore(r *replica) {
 		l.dispatchItem(r, task.ApplyItem{
 			Work: &task.Restore{
 				Group: r.group, Snapshot: *snapshot, KeepsState: keepsState, TermStart: r.raft.GetTermStart(snapshot.Position.Term),
-				CommandStart: r.raft.GetTermStart(snapshot.CommandStart.Position.Term),
 			},
 		})
 	}

@@ -178,16 +178,13 @@ func (r *Replica) observeNoop(entry *wire.Entry) bool {
 	return !isStart || r.recordTermStart(start)
 }
 
-// adoptOfferedStart learns the starts of the terms of snapshot, which has replaced the log, from it and the leader's offer.
+// adoptOfferedStart learns the starts of the terms of snapshot, which has replaced the log, from the leader's offer.
 func (r *Replica) adoptOfferedStart(snapshot *wire.Snapshot) {
 	r.dropTermStarts(r.commit)
 	if offer := r.following.offer; offer != nil && offer.Snapshot.Membership.Lineage == snapshot.Membership.Lineage {
 		for _, start := range offer.Starts {
 			r.adoptStart(start)
 		}
-	}
-	if snapshot.CommandStart.ID != 0 {
-		r.adoptStart(snapshot.CommandStart)
 	}
 }
 

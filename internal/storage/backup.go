@@ -77,8 +77,7 @@ func (c *groupCapture) readSnapshot() (err error) {
 		c.Snapshot = c.export.snapshot
 		c.inline = c.export.inline
 	}
-	c.Snapshot.Provenance = wire.Provenance{}  // every replica of a restored group starts from this state
-	c.Snapshot.CommandStart = wire.TermStart{} // and knows no start of an earlier term
+	c.Snapshot.Provenance = wire.Provenance{} // every replica of a restored group starts from this state
 	c.Last = c.Snapshot.Position
 	return nil
 }

@@ -35,9 +35,7 @@ type Restore struct {
 	KeepsState bool
 	// TermStart is that of the snapshot's last term, or zero if it is unknown.
 	TermStart wire.TermStart
-	// CommandStart is that of Snapshot, or zero if the replica does not remember it.
-	CommandStart wire.TermStart
-	Err          error
+	Err       error
 }
 
 // LoadDatabase asks a state machine for the AppliedIndex of its database. After an error, Halted is posted instead.

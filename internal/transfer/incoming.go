@@ -173,7 +173,7 @@ func (r *Receiver) AcceptStream(group wire.GroupID, m *wire.StreamDescription, s
 	d.stream.sink, d.stream.request.Key = sink, m.Key
 	d.snapshot = wire.Snapshot{
 		Position: m.Snapshot.Position, Membership: m.Snapshot.Membership, TrailingCount: m.Snapshot.TrailingCount,
-		CommandStart: m.Snapshot.CommandStart, File: d.snapshot.File, Size: unknownSize,
+		File: d.snapshot.File, Size: unknownSize,
 	}
 	r.updateStream(d, m)
 }

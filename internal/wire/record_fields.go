@@ -42,9 +42,6 @@ func (s *Snapshot) visitFields(c *FieldCodec) {
 	c.VisitBool(Required(2), &s.IsUnconfirmedCopy)
 	c.VisitBool(Ignorable(3), &s.FollowsDivergence)
 	VisitUvarint(c, Required(4), &s.StagedID)
-	VisitUvarint(c, Ignorable(5), &s.CommandStart.Position.Term)
-	VisitUvarint(c, Ignorable(6), &s.CommandStart.Position.Index)
-	VisitUvarint(c, Ignorable(7), &s.CommandStart.ID)
 }
 
 func (m *SnapshotOffer) visitFields(c *FieldCodec) {

@@ -115,9 +115,6 @@ type Snapshot struct {
 	StagedID uint64
 	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
 	TrailingCount uint64
-	// CommandStart, if not zero, is the start of the term of the last command, which precedes that of Position. Only the
-	// snapshot of a database has it, and only once protocol version 6 is finalized.
-	CommandStart TermStart
 	Provenance
 }
 

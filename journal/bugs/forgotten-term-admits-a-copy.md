@@ -1,4 +1,4 @@
-# The database of a copy was resumed after many terms without a command (narrowed)
+# The database of a copy was resumed after many terms without a command (open)
 
 Found by a model that checked why [history tags](database-of-a-copy-resumed.md) were said to leave cases open: an image that ran without
 `adopt`, and a second move. In both, the label is acceptable, so only the tag decides.
@@ -9,33 +9,25 @@ image's database, the original serves the image's write, and lacks its own. It t
 **Cause.** A replica remembers the starts of its last eight terms, and that of its last command. A tag whose term it had forgotten
 contradicted nothing, and was accepted.
 
-**Fix.** The checkpoint stores the index of its last command. A database with a forgotten term is refused if it has a command after that index
-and within the checkpoint, or if it has that index in another term. The comparison runs once, at the load.
+**Two attempts, both undone.** Each made hosts refuse their own databases, and stalled healthy groups. That needs no operator's mistake, unlike
+this bug, so it is worse. Models showed both on real processes, after the attempts had passed their tests. Tags are again stored and compared as in 0.5.0.
 
-A `Restore` stored the tag of its snapshot's last term, which can begin after the last command, so that only the index was compared.
-A snapshot of a database now records the start of its last command's term, in three ignorable fields. The receiver remembers that start,
-and the `Restore` stores it as the tag. That costs about 25 bytes in such a snapshot's record and offer, and no new protocol version.
-
-| Option | Result |
+| Attempt | Result |
 |---|---|
+| 1 (7bf81d99). Refuse a forgotten tag if the database has a command after the checkpoint's last one, or has that index in another term. Take the last known start before that command for its term's | The known starts have gaps after the installation of a snapshot. Three of five voters refused their own databases, and served nothing |
+| 2 (c46dda0c, 2638e2d9). Record the start of the last command's term in each snapshot, store it as the tag of a `Restore`, and compare only with it | The apply worker inferred that start from its position. A snapshot that ended a replay left an earlier term's start, which spread with each stream as a false tag. After a restart of all five hosts, 1 to 3 of 8 groups stalled with default settings, and 6 with a `SnapshotLogBytes` of 64 MiB. None did in 0.5.0 |
+| Set that start only at the load and when a command is applied | Not built. It would be a third attempt without time for independent tests, and a false tag is durable and spreads |
 | Refuse every tag whose term is forgotten | Rejected on paper. A `Restore`, and the first tag of a database from 0.4.0, store a term that can begin after the last command. An idle group would lose all its replicas eight terms later |
+| Store a new tag in the label before the replica forgets the old one's term, and then refuse every forgotten tag | Not built. It infers nothing, and would also cover the databases that 0.5.0 has restored |
 | Remember every start since the last command | Rejected on paper. An idle group's checkpoint would grow with each election |
-| Derive the tag of a `Restore` from the starts that the replica knows | Rejected on paper. That list has gaps, so the last start before the command may be of an earlier term, and the replica would refuse its own database |
 
-**A regression of the first fix.** It took the last known start before the last command for that of the command's term. After the
-installation of a snapshot, the known starts have gaps. So hosts refused their own databases, and three of five voters served nothing. A model
-showed that on real processes. The comparison now uses only the start that the checkpoint itself records, and refuses nothing without one.
-Test: `TestGapInTheTermStartsDoesNotContradictTheLastCommand`.
+The [starts that reveal a rollback's conflict](snapshot-overwrites-a-conflict.md) came with the second attempt, and stay. They are copied from a log that
+contains the snapshot, and never become the tag of another term.
 
-**What remains.**
+**Also open.** An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a
+tag too. Finalizing, which the next upgrade requires, ends that.
 
-- A copy's database whose tag names a term after its last command, whose last command has the same index as the original's, and whose label is
-  acceptable. Such a tag comes from a `Restore` by release 0.5.0, from a snapshot of that release or of a backup, or from the first tag of a
-  database from 0.4.0. The replica's own database can have the same kind of tag, and must open. A fix that was not built: store a new tag in the label
-  before the replica forgets the old one's term, and then refuse every forgotten tag.
-- An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a tag too.
-  Finalizing, which the next upgrade requires, ends that.
-
-**Tests.** `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseIsResumedAfterManyTerms`,
-`TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand`.
-Expected to fail: `TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`.
+**Tests.** Against false refusals: `TestRestoredDatabaseIsResumedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms`,
+`TestGapInTheTermStartsDoesNotContradictTheLastCommand`, `TestDatabasesFromAHostWhoseReplayASnapshotEndedAreResumed`.
+Expected to fail: `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`,
+`TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand`, `TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`.

@@ -107,21 +107,24 @@ func (c *directoryCluster) runIdleTerms(databases []*commandDatabase, count int)
 // forgottenTermCount exceeds the number of terms whose starts a replica remembers after their compaction.
 const forgottenTermCount = 12
 
-// The original no longer remembers the start of the term in which the drill has written.
+// The original no longer remembers the start of the term in which the drill has written. See
+// journal/bugs/forgotten-term-admits-a-copy.md.
 func TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand(t *testing.T) {
 	runVariants(t, map[string][]string{
 		"the last command has an earlier index": {"second"},
 		"the last command has the same index":   {"second", "third"},
 		"no command follows the copy":           nil,
 	}, func(t *testing.T, commands []string) {
-		runDeployment(t, 1, nil, func(c *directoryCluster) {
-			_, own, foreign := c.runDrillOnAnImage(1)
-			c.runTagged(own, commands...)
-			c.runIdleTerms(own, forgottenTermCount)
-			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
-			c.runTagged(own, "last")
-			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
-			expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
+		knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
+			runDeployment(t, 1, nil, func(c *directoryCluster) {
+				_, own, foreign := c.runDrillOnAnImage(1)
+				c.runTagged(own, commands...)
+				c.runIdleTerms(own, forgottenTermCount)
+				c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+				c.runTagged(own, "last")
+				expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
+				expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
+			})
 		})
 	})
 }
@@ -141,39 +144,56 @@ func (c *directoryCluster) restoreDatabase(database *commandDatabase) []*command
 }
 
 func TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms(t *testing.T) {
-	runDeployment(t, 1, nil, func(c *directoryCluster) {
-		drill, own, foreign := c.runDrillOnAnImage(0)
-		foreign = drill.restoreDatabase(foreign[0])
-		c.runTagged(own, "second")
-		own = c.restoreDatabase(own[0])
-		c.runIdleTerms(own, forgottenTermCount)
-		expectEqual(t, "applied index of the copy", foreign[0].appliedIndex.Load(), own[0].appliedIndex.Load())
-		c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
-		c.runTagged(own, "third")
-		expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), "[first second third]")
-		expectEqual(t, "restore count", own[0].restoreCount.Load(), 1)
+	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			drill, own, foreign := c.runDrillOnAnImage(0)
+			foreign = drill.restoreDatabase(foreign[0])
+			c.runTagged(own, "second")
+			own = c.restoreDatabase(own[0])
+			c.runIdleTerms(own, forgottenTermCount)
+			expectEqual(t, "applied index of the copy", foreign[0].appliedIndex.Load(), own[0].appliedIndex.Load())
+			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+			c.runTagged(own, "third")
+			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), "[first second third]")
+			expectEqual(t, "restore count", own[0].restoreCount.Load(), 1)
+		})
 	})
 }
 
-// The log of host 3 ends before the term of the last command, so only the leader's snapshot gives it that tag.
-func TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand(t *testing.T) {
+// restoreDatabaseFromAPeer restores the database of host 3, whose log ends before the term of the last command, and then
+// runs many terms without a command.
+func (c *directoryCluster) restoreDatabaseFromAPeer() []*commandDatabase {
+	c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
+	c.stopAllHosts()
+	databases := []*commandDatabase{{}, {}, {}}
+	c.runTagged(databases, "first")
+	image, database := c.cloneDisk(3), databases[2].cloneDatabase()
+	c.runTagged(databases, "second")
+	c.runIdleTerms(databases, forgottenTermCount)
+	c.disks[3], databases[2] = image, database
+	c.runIdleTerms(databases, 1+forgottenTermCount)
+	return databases
+}
+
+func TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms(t *testing.T) {
 	runDeployment(t, 3, nil, func(c *directoryCluster) {
-		c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
-		c.stopAllHosts()
-		databases := []*commandDatabase{{}, {}, {}}
-		c.runTagged(databases, "first")
-		image, database := c.cloneDisk(3), databases[2].cloneDatabase()
-		c.runTagged(databases, "second")
-		c.runIdleTerms(databases, forgottenTermCount)
-		c.disks[3], databases[2] = image, database
-		c.runIdleTerms(databases, 1+forgottenTermCount)
-		expectEqual(t, "commands", fmt.Sprint(database.getCommands()), "[first second]")
-		expectEqual(t, "restore count", database.restoreCount.Load(), 1)
-		expectEqual(t, "tag", database.storedTag, databases[0].storedTag)
+		database := c.restoreDatabaseFromAPeer()[2]
+		expectEqual(c.T, "commands", fmt.Sprint(database.getCommands()), "[first second]")
+		expectEqual(c.T, "restore count", database.restoreCount.Load(), 1)
 	})
 }
 
-// A Restore of release 0.5.0 stores the tag of its snapshot's term, which can begin after the last command. See
+func TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand(t *testing.T) {
+	knownissue.ExpectFailure(t, "the restored database has tag", func(t *testing.T) {
+		runDeployment(t, 3, nil, func(c *directoryCluster) {
+			databases := c.restoreDatabaseFromAPeer()
+			actual, expected := databases[2].storedTag, databases[0].storedTag
+			expectTrue(c.T, actual == expected, "the restored database has tag %q, expected %q", actual, expected)
+		})
+	})
+}
+
+// A Restore stores the tag of its snapshot's term, which can begin after the last command. See
 // journal/bugs/forgotten-term-admits-a-copy.md.
 func TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms(t *testing.T) {
 	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
