@@ -187,7 +187,7 @@ func (w *recoveryWriter) encodePromotion(group *wire.StoredGroup, promotion Prom
 			return err
 		}
 		description.Membership.Lineage = lineage
-		w.batch.PutSnapshot(group.ID, description, inline, false)
+		w.batch.PutSnapshot(group.ID, description, inline, false, group.SnapshotStarts...) // to check the database's tag
 		w.batch.Compact(group.ID, description.Position)
 	}
 	next := group.LastIndex + 1

@@ -193,6 +193,20 @@ func TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand(t *testing.T)
 	})
 }
 
+func TestRecoveredHostRefusesTheDatabaseOfACopyWithTheSameLabel(t *testing.T) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		c.configure = func(config *termraft.Config) { config.SnapshotLogBytes = 1 }
+		databases, foreign := c.runDrill()
+		_, err := c.recoverHost(1, nil, 2, 3)
+		c.checkError(err)
+		c.hostIDs = []hostID{1}
+		c.expectRefusedDatabase(foreign, "another copy of this cluster")
+		c.runTagged(databases, "third")
+		expectEqual(c.T, "commands", fmt.Sprint(databases[0].getCommands()), "[first second third]")
+		expectEqual(c.T, "restore count", databases[0].restoreCount.Load(), 0)
+	})
+}
+
 // A Restore stores the tag of its snapshot's term, which can begin after the last command. See
 // journal/bugs/forgotten-term-admits-a-copy.md.
 func TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms(t *testing.T) {
