@@ -12,3 +12,4 @@
 - **The starved host under jitter,** on a machine with a load average of 130 to 165: it won 300, 101, 6 and 28 groups in four runs, against a bound of 70.
   In the first, good hosts were slow before any fault. In the second, it won its groups from hosts that reported no slowness, so by the samples of each
   second not through this path.
+  Without this fix it won 20, 686, 3 and 44 in four runs, so the case also fails without it on such a machine.
