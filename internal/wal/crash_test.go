@@ -127,9 +127,18 @@ func (c *crashTest) writeBatch() {
 	}
 }
 
+// maxFaultyOpenCount bounds the consecutive attempts of Open with faults. Their expected number is exponential in the number
+// of files, which interrupted starts raise. See journal/bugs/interrupted-starts-add-files.md.
+const maxFaultyOpenCount = 2000
+
 // reopenLog ends the process, possibly with a power loss, and opens the log until that succeeds.
 func (c *crashTest) reopenLog() {
-	for {
+	errorPercent, stopPercent := c.errorPercent, c.stopPercent
+	defer func() { c.errorPercent, c.stopPercent = errorPercent, stopPercent }()
+	for attempt := 0; ; attempt++ {
+		if attempt == maxFaultyOpenCount {
+			c.errorPercent, c.stopPercent = 0, 0
+		}
 		if c.stopped != nil {
 			c.memory, c.stopped = c.stopped, nil
 		}
