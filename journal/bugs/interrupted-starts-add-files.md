@@ -10,3 +10,5 @@ may be needed, so a start that ends between the two takes another file. A start 
 
 **The test.** With faults in 3% of the operations, each file makes a complete `Open` rarer, so the loop had no useful bound. After 2,000 consecutive failures, the next start now has no
 faults. Its seeds and assertions are unchanged.
+
+**Expected failure.** `TestInterruptedStartsReuseFiles` fails 50 starts at the rename of the progress marker, and counts the files.
