@@ -4,8 +4,8 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0-20270110100753-aab8e2186b6b
-	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0-20270110100753-aab8e2186b6b
+	github.com/lorimer-scheduling/termraft v0.0.0-20270110110027-701172821230
+	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0-20270110110027-701172821230
 	golang.org/x/sync v0.25.0
 )
 
