@@ -47,7 +47,7 @@ type flusher struct {
 	// flushEnded is closed at the end of the flush in progress, and nil without one.
 	flushEnded    atomic.Pointer[chan struct{}]
 	sublevelCount atomic.Int32
-	// tombstoneCount counts the range tombstones of commands since the last requested flush began.
+	// tombstoneCount counts the range tombstones of commands since the last flush began.
 	tombstoneCount atomic.Int64
 	lastFlushTime  atomic.Pointer[time.Time]
 
@@ -103,7 +103,7 @@ func (f *flusher) waitForFlush(position uint64) error {
 // During a long compaction, those would make Pebble stop the writes of all groups.
 func (f *flusher) waitForCompactions(position uint64) error {
 	d := f.database
-	for f.flushedPosition.Load() < position && !d.settings.DisableAutomaticCompactions {
+	for f.estimateFlushedPosition() < position && !d.settings.DisableAutomaticCompactions {
 		var sublevelCount int32
 		if err := d.runWrite(func() error { sublevelCount = f.measureSublevels(); return nil }); err != nil {
 			return err
@@ -143,7 +143,6 @@ func (f *flusher) flushUntil(position uint64) error {
 		if !d.settings.DisableAutomaticCompactions {
 			time.Sleep(time.Duration(f.measureSublevels()-minSublevelsForDelay) * sublevelDelay)
 		}
-		f.tombstoneCount.Store(0)
 		position = f.writtenPosition.Load()
 		flushed, err = d.pebble.AsyncFlush()
 		return err
@@ -250,6 +249,7 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 	listener.FlushBegin = func(info pebble.FlushInfo) {
 		original.FlushBegin(info)
 		f.startedPosition.Store(f.writtenPosition.Load())
+		f.tombstoneCount.Store(0)
 		f.progress.closeSegment()
 		f.flushEnded.CompareAndSwap(nil, new(make(chan struct{})))
 	}

@@ -168,7 +168,7 @@ func (g *groupState) limitTombstones(addedCount int) error {
 	if addedCount == 0 || flusher.tombstoneCount.Add(int64(addedCount)) < maxUnflushedTombstones || !flusher.hasSpaceForFlush() {
 		return nil
 	}
-	if err := flusher.waitForCompactions(g.writtenPosition); err != nil {
+	if err := flusher.waitForCompactions(g.writtenPosition); err != nil || flusher.estimateFlushedPosition() >= g.writtenPosition {
 		return err
 	}
 	return flusher.waitForFlush(g.writtenPosition)

@@ -53,3 +53,34 @@ func TestFlushesForTombstonesStallNoOtherGroupDuringALongCompaction(t *testing.T
 		require.NoError(t, database.Close())
 	})
 }
+
+func TestWaitForCompactionsEndsWithAFlushThatAnotherGroupHasCaused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := compactionBlockingFS{pebblevfs.NewMem(), make(chan struct{})}
+		var deletionCount atomic.Int64
+		const firstOtherIndex = 1 << 20
+		database, err := pebblestore.Open("database", pebblestore.Options{
+			Apply: func(batch *pebblestore.Batch, entry termraft.Entry) (any, error) {
+				if entry.Index >= firstOtherIndex {
+					return nil, batch.Set([]byte("large"), make([]byte, 5<<20))
+				}
+				deletionCount.Add(1)
+				return nil, errors.Join(writeAndDeleteLongKeys(batch), batch.Set([]byte("kept"), nil))
+			},
+			Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = fs, 8<<20 },
+		})
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		go func() { result <- applyIndexes(database.NewStore(1), 1, 20*128) }()
+		time.Sleep(time.Second)
+		waitingCount := deletionCount.Load()
+		require.NoError(t, applyIndexes(database.NewStore(2), firstOtherIndex, 1))
+		time.Sleep(time.Second)
+		if count := deletionCount.Load(); count == waitingCount {
+			t.Errorf("group 1 still has %d commands, expected more after the flush of its tombstones", count)
+		}
+		close(fs.isReleased)
+		require.NoError(t, <-result)
+		require.NoError(t, database.Close())
+	})
+}
