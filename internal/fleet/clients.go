@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -24,17 +23,21 @@ const minClientsPerProcess, maxClientsPerProcess = 1000, 4000
 func (m *machine) createClientSupervisors(base node.Config, class int) {
 	load := m.Scenario.SelectLoad(class)
 	groups := slices.DeleteFunc(slices.Clone(m.drivenGroups), func(group int) bool { return group >= load.Groups })
-	share := float64(len(groups)) / float64(load.Groups)
+	weights := load.WeighGroupsAtPeak()
+	share, peakRate := float64(len(groups))/float64(load.Groups), load.GetPeakRate()*sumWeights(groups, weights)
 	coreCount := runtime.NumCPU() - m.CoresPerHost*len(m.hosts)
-	processCount := max(1, min(int(math.Ceil(load.GetPeakRate()*share/clientRate)), coreCount/minClientCores))
+	processCount := max(1, min(int(math.Ceil(peakRate/clientRate)), coreCount/minClientCores))
 	clientCount := float64(m.Scenario.CountSeparateClients(class)) * share
 	processCount = max(processCount, min(int(clientCount/minClientsPerProcess), coreCount))
 	processCount = min(max(processCount, int(math.Ceil(clientCount/maxClientsPerProcess))), len(groups))
-	for _, assigned := range divideGroups(groups, load.WeighGroupsAtPeak(), processCount) {
+	// The process that finishes a task verifies that the watch of its worker delivers the end, so it needs all the group's workers.
+	splitsGroups := class >= scenario.FirstObjectClass || !m.Scenario.HasWatches
+	for _, assignments := range divideLoad(groups, weights, processCount, splitsGroups) {
 		l := launch{name: fmt.Sprintf("client-%d", len(m.supervisors)-len(m.hosts)), config: base, cores: m.corePools[len(m.hosts)]}
-		l.maxProcs = min(max(coreCount/processCount, 1), maxClientCores)
-		for _, group := range assigned {
-			l.config.Assignments = append(l.config.Assignments, workload.Assignment{Group: group, PartCount: 1})
+		l.maxProcs, l.config.Assignments = min(max(coreCount/processCount, 1), maxClientCores), assignments
+		var assigned []int
+		for _, assignment := range assignments {
+			assigned = append(assigned, assignment.Group)
 		}
 		l.config.Class, l.config.AddressBook = class, m.buildAddressBook(assigned)
 		if class >= scenario.FirstObjectClass {
@@ -47,24 +50,35 @@ func (m *machine) createClientSupervisors(base node.Config, class int) {
 	}
 }
 
-// divideGroups divides groups into partCount parts whose lengths differ by at most 1, and whose sums of weights are as
-// equal as that allows. In each round, the lightest part gets the heaviest remaining group.
-func divideGroups(groups []int, weights []float64, partCount int) [][]int {
-	type part struct {
-		groups []int
-		weight float64
-	}
-	parts := make([]part, partCount)
-	heaviestFirst := slices.SortedStableFunc(slices.Values(groups), func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
-	for round := range slices.Chunk(heaviestFirst, max(partCount, 1)) {
-		slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.weight, b.weight) })
-		for index, group := range round {
-			parts[index] = part{append(parts[index].groups, group), parts[index].weight + weights[group]}
+// divideLoad divides the load of groups among processCount processes. weights is indexed by group. If splitsGroups, a
+// group with more than one process's share of the load is sent by several, which share this machine's clock and history.
+func divideLoad(groups []int, weights []float64, processCount int, splitsGroups bool) [][]workload.Assignment {
+	const roundingError = 1e-6
+	var assignments []workload.Assignment
+	var assignmentWeights []float64
+	processWeight := sumWeights(groups, weights) / float64(processCount)
+	for _, group := range groups {
+		partCount := 1
+		if splitsGroups {
+			partCount = max(1, int(math.Ceil(weights[group]/processWeight-roundingError)))
+		}
+		for part := range partCount {
+			assignments = append(assignments, workload.Assignment{Group: group, Part: part, PartCount: partCount})
+			assignmentWeights = append(assignmentWeights, weights[group]/float64(partCount))
 		}
 	}
-	divided := make([][]int, partCount)
-	for index := range parts {
-		divided[index] = slices.Sorted(slices.Values(parts[index].groups))
+	divided := make([][]workload.Assignment, processCount)
+	for process, indexes := range scenario.DivideWeights(assignmentWeights, processCount) {
+		for _, index := range indexes {
+			divided[process] = append(divided[process], assignments[index])
+		}
 	}
 	return divided
+}
+
+func sumWeights(groups []int, weights []float64) (sum float64) {
+	for _, group := range groups {
+		sum += weights[group]
+	}
+	return sum
 }

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 )
 
 const objectFields = `"state": {"objects": 400, "object_bytes": 3200}, "classes": [
@@ -52,9 +54,16 @@ func TestMissingHostExecutableNamesTheBuildCommand(t *testing.T) {
 	}
 }
 
-func TestClientWithTheHottestGroupGetsTheColdestOthers(t *testing.T) {
-	divided := divideGroups([]int{0, 1, 2, 3, 4}, []float64{10, 1, 4, 2, 3}, 2)
-	if expected := [][]int{{1, 2, 4}, {0, 3}}; !reflect.DeepEqual(divided, expected) {
-		t.Errorf("the parts are %v, expected %v", divided, expected)
+func TestHotGroupIsSplitAmongProcesses(t *testing.T) {
+	assign := func(group, part, partCount int) workload.Assignment {
+		return workload.Assignment{Group: group, Part: part, PartCount: partCount}
+	}
+	for splitsGroups, expected := range map[bool][][]workload.Assignment{
+		false: {{assign(0, 0, 1)}, {assign(2, 0, 1), assign(3, 0, 1)}},
+		true:  {{assign(0, 0, 2), assign(3, 0, 1)}, {assign(0, 1, 2), assign(2, 0, 1)}},
+	} {
+		if divided := divideLoad([]int{0, 2, 3}, []float64{10, 50, 1, 2}, 2, splitsGroups); !reflect.DeepEqual(divided, expected) {
+			t.Errorf("splitsGroups is %v: the assignments are %v, expected %v", splitsGroups, divided, expected)
+		}
 	}
 }

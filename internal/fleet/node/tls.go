@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/transport/trust"
@@ -37,7 +36,7 @@ func newTLSConfig(config Config) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity := release.MakeClientURI(config.ClusterID)
+	identity := trust.Identity{Kind: "worker", ClusterID: config.ClusterID, Name: "fleet"}.MakeURI()
 	if config.Host != history.NoHost {
 		identity = trust.MakeHostURI(config.ClusterID, uint64(workload.GetHostID(config.Host)))
 	}

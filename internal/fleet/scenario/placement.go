@@ -36,6 +36,8 @@ type Placement struct {
 	hasExternalFault []bool
 	// replicas is indexed by group.
 	replicas [][]int
+	// drivers is indexed by group. It is nil unless the scenario selects the machines that send load.
+	drivers []int
 }
 
 // NewPlacement places the scenario on machineCount machines. With more than one machine, it refuses a scenario in
@@ -52,6 +54,11 @@ func NewPlacement(scenario *Scenario, machineCount int) (*Placement, error) {
 		}
 		if len(scenario.LoadMachines) > 0 && slices.Max(scenario.LoadMachines) >= machineCount {
 			return nil, fmt.Errorf("load_machines is %v: there are %d machines", scenario.LoadMachines, machineCount)
+		}
+		if firstClientMachine := machineCount - scenario.ClientMachines; firstClientMachine < machineCount {
+			p.drivers = scenario.assignDrivers(selectIndexes(machineCount, func(machine int) bool { return machine >= firstClientMachine }))
+		} else if len(scenario.LoadMachines) > 0 {
+			p.drivers = scenario.assignDrivers(scenario.LoadMachines)
 		}
 	}
 	p.hasExternalFault = make([]bool, p.hostMachineCount)
@@ -129,14 +136,11 @@ func (p *Placement) ListGroups(host int) []int {
 
 // GetDriver returns the only machine that sends operations to group, and that therefore has its whole history.
 func (p *Placement) GetDriver(group int) int {
-	s := p.scenario
 	switch {
 	case p.machineCount == 1:
 		return 0
-	case s.ClientMachines > 0:
-		return p.machineCount - s.ClientMachines + group%s.ClientMachines
-	case len(s.LoadMachines) > 0:
-		return s.LoadMachines[group%len(s.LoadMachines)]
+	case p.drivers != nil:
+		return p.drivers[group]
 	default:
 		// An external fault stops or disconnects a machine's clients too, which then observe nothing.
 		replicas := p.ListReplicas(group)

@@ -76,7 +76,9 @@ func newDriver(config Config) *Driver {
 	for _, assignment := range config.Assignments {
 		d.targets = append(d.targets, load.Target{Group: assignment.Group, Share: 1 / float64(assignment.PartCount)})
 		if d.sendsObjects() {
-			d.groups = append(d.groups, &groupState{id: GetGroupID(assignment.Group), objectCount: s.CountObjects(assignment.Group)})
+			d.groups = append(d.groups, &groupState{
+				id: GetGroupID(assignment.Group), isFirstPart: assignment.Part == 0, objectCount: s.CountObjects(assignment.Group),
+			})
 		} else {
 			d.groups = append(d.groups, newGroupState(s, assignment))
 		}

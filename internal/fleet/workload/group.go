@@ -53,7 +53,8 @@ type groupState struct {
 	workers []worker
 	cursor  int
 
-	// A class of objects uses these fields, and has no workers.
+	// A class of objects uses these fields, and has no workers. Only the driver with the first part creates the objects.
+	isFirstPart    bool
 	objectCount    int
 	lastWrittenKey uint32
 	objectClients  []*remote.Client

@@ -83,7 +83,7 @@ func (d *Driver) CreateObjects(ctx context.Context) error {
 	var batches []batch
 	for firstKey := 0; firstKey < d.scenario.CountObjects(0); firstKey += batchLength {
 		for _, group := range d.groups {
-			if firstKey < group.objectCount {
+			if group.isFirstPart && firstKey < group.objectCount {
 				batches = append(batches, batch{group, firstKey})
 			}
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/scheduler"
@@ -76,7 +75,7 @@ func (d *Driver) appendCommand(buffer []byte, op *operation) []byte {
 		spec := d.appendPayload(nil, op.id, op.size-len(op.task.name)-2)
 		return scheduler.AppendSubmitTask(buffer, op.task.name, spec)
 	case finishTask:
-		return release.AppendFinish(buffer, op.task.name, op.task.finished.worker, op.task.finished.attempt)
+		return scheduler.AppendFinishAttempt(buffer, op.task.name, op.task.finished.worker, op.task.finished.attempt)
 	case modifyObject:
 		return d.appendPayload(objects.AppendModify(buffer, op.key), op.id, op.size)
 	case createObjects:
@@ -144,7 +143,7 @@ func (op *operation) describeAttempt(
 		attempt.Outcome, attempt.CallDuration = history.Outcome(reply.Outcome), callDuration
 		attempt.Index, attempt.Term = reply.Index, reply.Term
 		attempt.Unapplied = reply.Outcome == termraft.Committed && reply.Err != nil
-		if release.IsStaleLeaseClock(reply.Code) { // the replicas do not record that entry as the request's
+		if reply.Code == scheduler.CodeStaleLeaseClock { // the replicas do not record that entry as the request's
 			attempt.Outcome, attempt.Index, attempt.Term = history.Outcome(termraft.NotLeader), 0, 0
 		}
 		if op.kind == readWorker {
@@ -174,8 +173,8 @@ func (d *Driver) handleReply(op *operation, reply *scheduler.Reply) {
 		d.watchers.recordFinish(op.task)
 		group.closeTask()
 	case op.kind == pollTask && isOK && reply.Task.State == scheduler.TaskAssigned &&
-		taskAssignment{reply.Task.Worker, release.GetTaskAttempt(&reply.Task)} != op.task.finished:
-		op.task.observed = taskAssignment{reply.Task.Worker, release.GetTaskAttempt(&reply.Task)}
+		taskAssignment{reply.Task.Worker, reply.Task.Attempt} != op.task.finished:
+		op.task.observed = taskAssignment{reply.Task.Worker, reply.Task.Attempt}
 		group.queueTask(&group.assigned, op.task)
 	case op.kind == pollTask && reply.Err == nil && (!isOK || reply.Task.State != scheduler.TaskPending):
 		// The task was never submitted, is finished, or could be finished only by repeating a request id.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/scheduler"
 )
@@ -78,11 +77,11 @@ func (m *RecordingMachine) Apply(entry termraft.Entry) any {
 // entry, so that every applied renewal writes the register that the checker reads; the code still tells the client of the
 // expiry.
 func (m *RecordingMachine) ApplyToScheduler(entry termraft.Entry) (scheduler.Code, history.Entry) {
-	data := release.TrimLeaseClock(entry.Data)
+	data := scheduler.TrimLeaseClock(entry.Data)
 	record := history.Entry{Index: entry.Index, Term: entry.Term, Checksum: history.Checksum(data)}
 	command, err := scheduler.DecodeCommand(entry.Data)
 	code := m.applyAndCheck(entry, &command)
-	if err == nil && !release.IsStaleLeaseClock(code) {
+	if err == nil && code != scheduler.CodeStaleLeaseClock {
 		record.RequestID, record.JobTerm = extractRequestID(&command, data), command.JobTerm
 	}
 	if command.Kind == scheduler.RenewLease && code == scheduler.CodeWorkerNotFound {
@@ -94,17 +93,16 @@ func (m *RecordingMachine) ApplyToScheduler(entry termraft.Entry) (scheduler.Cod
 
 // applyAndCheck verifies that a finish succeeds if and only if it names the task's current worker and attempt.
 func (m *RecordingMachine) applyAndCheck(entry termraft.Entry, command *scheduler.Command) scheduler.Code {
-	attempt, hasAttempt := release.GetCommandAttempt(command)
-	if !hasAttempt {
+	if !command.HasAttempt {
 		return m.Scheduler.Apply(entry).(scheduler.Code)
 	}
 	task, _ := m.Scheduler.GetTask(string(command.Task))
-	isCurrent := task.Worker == string(command.Worker) && release.GetTaskAttempt(&task) == attempt
+	isCurrent := task.Worker == string(command.Worker) && task.Attempt == command.Attempt
 	code := m.Scheduler.Apply(entry).(scheduler.Code)
-	if !release.IsStaleLeaseClock(code) && isCurrent != (code == scheduler.CodeOK) {
+	if code != scheduler.CodeStaleLeaseClock && isCurrent != (code == scheduler.CodeOK) {
 		m.reportViolation(schedulerViolation, fmt.Sprintf(
 			"entry %d: the finish of task %s by %s in attempt %d has code %v, but %q has attempt %d",
-			entry.Index, command.Task, command.Worker, attempt, code, task.Worker, release.GetTaskAttempt(&task)))
+			entry.Index, command.Task, command.Worker, command.Attempt, code, task.Worker, task.Attempt))
 	}
 	return code
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 	"github.com/lorimer-scheduling/termraft/scheduler"
@@ -69,7 +68,7 @@ func (w *watchers) startWatches(d *Driver) {
 			w.startWatch(ctx, worker.client, group.id, worker.name, w.recordWorkerEvent)
 		}
 		for range d.scenario.Controllers {
-			w.startWatch(ctx, w.sharedClient, group.id, "", func(release.Assignment) { w.statistics.ControllerEvents++ })
+			w.startWatch(ctx, w.sharedClient, group.id, "", func(scheduler.Assignment) { w.statistics.ControllerEvents++ })
 		}
 	}
 }
@@ -77,12 +76,16 @@ func (w *watchers) startWatches(d *Driver) {
 // startWatch verifies that starts and ends alternate for each task and worker, and that no start repeats the last end. It calls
 // handleEvent with the mutex held.
 func (w *watchers) startWatch(
-	ctx context.Context, client *scheduler.Client, group termraft.GroupID, worker string, handleEvent func(release.Assignment),
+	ctx context.Context, client *scheduler.Client, group termraft.GroupID, worker string, handleEvent func(scheduler.Assignment),
 ) {
 	time.Sleep(w.startInterval)
 	w.goroutines.Go(func() {
-		started, lastEnded := map[taskOfWorker]uint64{}, release.Assignment{}
-		err := release.WatchAssignments(ctx, client, group, worker, func(event release.Assignment) {
+		started, lastEnded := map[taskOfWorker]uint64{}, scheduler.Assignment{}
+		var endError error
+		for event, err := range client.WatchAssignments(ctx, group, worker) {
+			if endError = err; err != nil {
+				break
+			}
 			key := taskOfWorker{event.Task, event.Worker}
 			attempt, isStarted := started[key]
 			isRepeated := key == taskOfWorker{lastEnded.Task, lastEnded.Worker} && event.Attempt <= lastEnded.Attempt
@@ -94,16 +97,16 @@ func (w *watchers) startWatch(
 				lastEnded = event
 			}
 			w.mutex.Lock()
-			defer w.mutex.Unlock()
 			handleEvent(event)
-		})
+			w.mutex.Unlock()
+		}
 		if ctx.Err() == nil {
-			w.reportViolation(watchViolation, fmt.Sprintf("the watch of %q in group id %d has ended: %v", worker, group, err))
+			w.reportViolation(watchViolation, fmt.Sprintf("the watch of %q in group id %d has ended: %v", worker, group, endError))
 		}
 	})
 }
 
-func (w *watchers) recordWorkerEvent(event release.Assignment) {
+func (w *watchers) recordWorkerEvent(event scheduler.Assignment) {
 	key, times, delays := taskOfWorker{event.Task, event.Worker}, w.submittedAt, &w.statistics.StartDelay
 	if w.running[key] = event.Attempt; event.IsEnded {
 		times, delays = w.finishedAt, &w.statistics.EndDelay
