@@ -22,11 +22,13 @@ type record struct {
 	// Start is time 0, FaultsEnd the time at which a local fault had ended, and End that of the last request.
 	Start, FaultsEnd, End history.Time `json:",omitempty"`
 	// IsFinished says that only the check of the history remains.
-	IsFinished       bool            `json:",omitempty"`
-	Extra            *report.Extra   `json:",omitempty"`
-	IncarnationCount int             `json:",omitempty"`
-	IsInitialized    bool            `json:",omitempty"`
-	Outage           *history.Outage `json:",omitempty"`
+	IsFinished       bool                `json:",omitempty"`
+	Extra            *report.Extra       `json:",omitempty"`
+	SetupStep        *report.MachineStep `json:",omitempty"`
+	PhaseUsage       *phaseUsage         `json:",omitempty"`
+	IncarnationCount int                 `json:",omitempty"`
+	IsInitialized    bool                `json:",omitempty"`
+	Outage           *history.Outage     `json:",omitempty"`
 	// CrashedHost has exited unexpectedly, and StartedHost is about to start.
 	CrashedHost *int `json:",omitempty"`
 	StartedHost *int `json:",omitempty"`
@@ -37,6 +39,9 @@ type observations struct {
 	start, faultsEnd, end, lastRecordTime history.Time
 	isFinished                            bool
 	extras                                []report.Extra
+	lateness                              []report.PhaseLateness
+	setupSteps                            []report.MachineStep
+	phaseUsage                            map[int]report.MachinePhase // by phase
 	incarnationCount                      int
 	isInitialized                         bool                  // this machine has initialized the cluster
 	progress                              map[int]node.Progress // by incarnation
@@ -67,6 +72,7 @@ func openJournal(path string) (*journal, error) {
 	}
 	j := &journal{file: file, observations: observations{
 		progress: map[int]node.Progress{}, stalls: map[int][]history.Stall{}, finalGroups: map[int][]int{},
+		phaseUsage: map[int]report.MachinePhase{},
 	}}
 	var validBytes int64
 	for reader := bufio.NewReader(file); ; {
@@ -97,6 +103,15 @@ func (o *observations) applyRecord(r record) {
 	}
 	if r.Extra != nil {
 		o.extras = append(o.extras, *r.Extra)
+	}
+	if r.Lateness != nil {
+		o.lateness = append(o.lateness, *r.Lateness)
+	}
+	if r.SetupStep != nil {
+		o.setupSteps = append(o.setupSteps, *r.SetupStep)
+	}
+	if r.PhaseUsage != nil {
+		o.phaseUsage[r.PhaseUsage.Phase] = r.PhaseUsage.Usage
 	}
 	if r.Sample != nil {
 		o.samples = append(o.samples, *r.Sample)

@@ -217,9 +217,10 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 		stateBytes := int64(m.Scenario.State.Objects) * int64(m.Scenario.State.ObjectBytes)
 		deadline = history.Now().Add(localStepTimeout + time.Duration(stateBytes/minCreationRate)*time.Second)
 	}
-	launchedAt := history.Now()
+	launchedAt, meter := history.Now(), newUsageMeter(m.index)
 	for _, step := range m.listSetupSteps() {
 		err := m.runStep(ctx, step, deadline, "setup")
+		m.recordSetupStep(meter, step, history.Now().Sub(launchedAt))
 		if name, isTimed := setupExtraNames[step]; isTimed {
 			m.journal.appendRecord(record{Extra: &report.Extra{
 				Name: name, Value: report.ToMilliseconds(history.Now().Sub(launchedAt)), Merge: report.MergeMax,
@@ -250,6 +251,7 @@ func (m *machine) prepareLoad(ctx context.Context) error {
 	}
 	m.hasBegun.Store(true)
 	_ = m.runStep(ctx, node.StepBegin, m.start, "setup")
+	m.recordSetupStep(meter, node.StepBegin, history.Now().Sub(launchedAt))
 	return ctx.Err()
 }
 
@@ -265,6 +267,7 @@ func (m *machine) runLoad(ctx context.Context) error {
 			return err
 		})
 	}
+	group.Go(func() error { return m.recordPhases(groupCtx) })
 	group.Go(func() error { return m.showProgress(groupCtx) })
 	return group.Wait()
 }

@@ -27,6 +27,7 @@ func (m *machine) describeRun() report.Run {
 		},
 		Name: s.Name, Machine: m.index, MachineCount: m.count, ReplicaCount: s.Replicas,
 		Samples: observed.samples, Violations: observed.violations, Classes: s.ListClassNames(),
+		Lateness: observed.lateness, SetupSteps: observed.setupSteps, PhaseUsage: observed.phaseUsage,
 	}
 	if len(s.Faults) > 0 {
 		run.LastFaultEnd = max(m.start.Add(s.GetFaultsEnd()), observed.faultsEnd)

@@ -61,8 +61,8 @@ type Result struct {
 	Groups []GroupSummary
 }
 
-// Check checks the history in options.Directory, after every recording process has ended. It passes each driven
-// group's operations to observe, one call at a time; they are valid only during the call.
+// Check checks the history in options.Directory, after every recording process has ended. It passes the operations
+// of each group that is driven or has a ProposalTrace to observe, one call at a time; they are valid only during the call.
 func Check(ctx context.Context, options Options, observe func(*Operations)) (*Result, error) {
 	if options.ElectionTimeout <= 0 {
 		return nil, fmt.Errorf("history: ElectionTimeout is %v; it must be positive", options.ElectionTimeout)
@@ -92,7 +92,7 @@ func Check(ctx context.Context, options Options, observe func(*Operations)) (*Re
 		result.Findings.Merge(&g.findings)
 		result.MaxCall, result.Recovery = max(result.MaxCall, g.maxCall), max(result.Recovery, g.recovery)
 		result.Groups = append(result.Groups, g.summary)
-		if g.driven {
+		if g.operations.proposals = g.proposals; g.driven || len(g.proposals) > 0 {
 			observe(&g.operations)
 		}
 		return nil

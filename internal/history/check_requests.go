@@ -27,6 +27,7 @@ type requestRecord struct {
 	writeValue       uint64
 	checksum, worker uint32
 	host             int32
+	attempt          attemptTimes
 	applyCount       uint32
 	outcomeCounts    [NoReply + 1]uint32
 	status           requestStatus
@@ -96,7 +97,7 @@ func (g *groupChecker) addAttempt(request *requestRecord, attempt Attempt) {
 		request.intended, request.unmeasured, request.outcomeCounts = attempt.End, true, [NoReply + 1]uint32{}
 	}
 	request.status, request.host = statusCommitted, int32(attempt.Host)
-	request.start, request.end = attempt.Start, attempt.End
+	request.start, request.end, request.attempt = attempt.Start, attempt.End, getAttemptTimes(&attempt)
 	request.index, request.termOrValue, request.writeValue = attempt.Index, attempt.Term, attempt.Value
 	if request.read {
 		request.termOrValue = attempt.Value
@@ -116,6 +117,7 @@ func (g *groupChecker) addSessionAttempt(request *requestRecord, attempt Attempt
 	case attempt.Outcome != Committed:
 	case request.status != statusCommitted:
 		request.status, request.host, request.end = statusCommitted, int32(attempt.Host), attempt.End
+		request.attempt = getAttemptTimes(&attempt)
 		request.index, request.termOrValue, request.writeValue = attempt.Index, attempt.Term, attempt.Value
 	default:
 		g.findings[RuleCommittedEntry].Checked++

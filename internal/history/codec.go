@@ -16,6 +16,7 @@ const (
 	recordRead
 	recordAttempt
 	recordAbandon
+	recordProposal
 
 	kindBits = 4
 	kindMask = 1<<kindBits - 1
@@ -58,6 +59,10 @@ func (c *codec) readTime(d *decoder) Time {
 	return Time(c.microseconds) * Time(time.Microsecond)
 }
 
+func appendDuration(buffer []byte, duration time.Duration) []byte {
+	return binary.AppendVarint(buffer, duration.Microseconds())
+}
+
 // decoder reads the records of one block. After a malformed field it sets failed and returns zeros.
 type decoder struct {
 	data   []byte
@@ -91,4 +96,8 @@ func (d *decoder) readUvarint() uint64 {
 func (d *decoder) readVarint() int64 {
 	value := d.readUvarint()
 	return int64(value>>1) ^ -int64(value&1)
+}
+
+func (d *decoder) readDuration() time.Duration {
+	return time.Duration(d.readVarint()) * time.Microsecond
 }

@@ -23,6 +23,7 @@ type groupChecker struct {
 	// repeatedCommits has a record for each Committed attempt that did not end its request. Each is checked like a
 	// request of its own.
 	repeatedCommits []requestRecord
+	proposals       map[proposalKey]ProposalTrace
 
 	findings          Findings
 	summary           GroupSummary
@@ -38,7 +39,7 @@ type segment struct {
 
 func (g *groupChecker) checkStreams(streams []*storedStream) error {
 	g.log.pages = make(map[uint64]*[logPageEntries]logEntry)
-	g.finalStates = make(map[int]segment)
+	g.finalStates, g.proposals = make(map[int]segment), make(map[proposalKey]ProposalTrace)
 	g.requests = make([]requestRecord, 0, estimateRequests(streams))
 	for _, stored := range streams {
 		reader := streamReader{group: g, host: stored.host, firstRequest: len(g.requests)}
@@ -133,6 +134,9 @@ func (r *streamReader) readRecord(d *decoder) {
 		if request, now := r.readTicket(d), r.readTime(d); !d.failed && request.status == statusOpen {
 			request.status, request.end = statusAbandoned, now
 		}
+	case recordProposal:
+		trace := r.readProposal(d)
+		r.group.proposals[proposalKey{r.host, trace.Index}] = trace
 	default:
 		d.failed = true
 	}

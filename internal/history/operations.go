@@ -20,9 +20,10 @@ type Operation struct {
 
 // Operations holds the client's view of one group.
 type Operations struct {
-	requests []requestRecord
-	waits    []Interval // the union of the periods in which a write was waiting, in order
-	commits  []Time     // sorted
+	requests  []requestRecord
+	waits     []Interval // the union of the periods in which a write was waiting, in order
+	commits   []Time     // sorted
+	proposals map[proposalKey]ProposalTrace
 }
 
 // IterateMeasured yields the requests that are not Unmeasured.
@@ -84,7 +85,7 @@ func newOperations(requests []requestRecord) Operations {
 	for _, wait := range waits {
 		union = appendToUnion(union, wait)
 	}
-	return Operations{requests, union, commits}
+	return Operations{requests: requests, waits: union, commits: commits}
 }
 
 // appendToUnion extends the last of intervals if added starts inside it, and otherwise appends added.

@@ -47,6 +47,7 @@ type Attempt struct {
 	Host         int
 	Start, End   Time          // on the client: before the send, and after the reply
 	CallDuration time.Duration // on the host
+	WriteDelay   time.Duration // from Start until the client wrote the request to its socket, or 0 if not measured
 
 	// Index and Term identify the entry of a Committed write. For a successful read, Index is 0 or an index that the
 	// replica had applied after the read barrier.
@@ -112,7 +113,7 @@ func (t Ticket) RecordAttempt(attempt Attempt) {
 	buffer := t.beginRecord(recordAttempt | flags<<kindBits)
 	buffer = binary.AppendVarint(buffer, int64(attempt.Host))
 	buffer = s.appendTime(s.appendTime(buffer, attempt.Start), attempt.End)
-	buffer = binary.AppendVarint(buffer, attempt.CallDuration.Microseconds())
+	buffer = appendDuration(appendDuration(buffer, attempt.CallDuration), attempt.WriteDelay)
 	if attempt.Outcome == Committed {
 		buffer = binary.AppendVarint(buffer, int64(attempt.Index-s.attemptIndex))
 		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, attempt.Term), attempt.Value)
@@ -127,7 +128,7 @@ func (c *codec) readAttempt(d *decoder, tag byte) Attempt {
 	attempt.Unapplied, attempt.HasSession = flags&unappliedFlag != 0, flags&sessionFlag != 0
 	attempt.Host = int(d.readVarint())
 	attempt.Start, attempt.End = c.readTime(d), c.readTime(d)
-	attempt.CallDuration = time.Duration(d.readVarint()) * time.Microsecond
+	attempt.CallDuration, attempt.WriteDelay = d.readDuration(), d.readDuration()
 	if attempt.Outcome == Committed {
 		c.attemptIndex += uint64(d.readVarint())
 		attempt.Index, attempt.Term, attempt.Value = c.attemptIndex, d.readUvarint(), d.readUvarint()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
@@ -47,16 +48,40 @@ func (c *conditions) drainNetwork() {
 	}
 }
 
-func (c *conditions) listExtras() (extras []report.Extra) {
-	if c.volume != nil {
-		statistics := c.volume.GetStatistics()
-		extras = appendPercentiles([]report.Extra{
-			{Name: "volume_operations", Value: float64(statistics.OperationCount), Merge: report.MergeSum},
-			{Name: "volume_written_bytes", Value: float64(statistics.WrittenBytes), Merge: report.MergeSum},
-		}, "volume_lateness", &statistics.Lateness)
+func (c *conditions) listExtras() []report.Extra {
+	if c.volume == nil {
+		return nil
 	}
-	if c.distance != nil {
-		extras = appendPercentiles(extras, "network_lateness", new(c.distance.GetLateness()))
+	statistics := c.volume.GetStatistics()
+	return []report.Extra{
+		{Name: "volume_operations", Value: float64(statistics.OperationCount), Merge: report.MergeSum},
+		{Name: "volume_written_bytes", Value: float64(statistics.WrittenBytes), Merge: report.MergeSum},
 	}
-	return extras
+}
+
+// takeLateness returns the lateness of the emulated devices since the previous call.
+func (n *node) takeLateness() report.Lateness {
+	lateness := report.Lateness{}
+	if n.volume != nil {
+		lateness["volume"] = n.volume.TakeLateness()
+	}
+	if n.distance != nil && n.host != nil {
+		lateness["zones"] = n.distance.TakeLateness()
+	} else if n.distance != nil {
+		lateness["clients"] = n.distance.TakeLateness()
+	}
+	return lateness
+}
+
+// reportLateness sends the lateness of each phase at its end. That of the setup is dropped, because it delays no measured request.
+func (n *node) reportLateness(ctx context.Context) {
+	if !n.sleepUntil(ctx, 0) || len(n.takeLateness()) == 0 {
+		return
+	}
+	var end time.Duration
+	for index, phase := range n.Scenario.Phases {
+		if end += phase.Duration.Duration(); n.sleepUntil(ctx, end) {
+			n.sendMessage(Message{Lateness: &report.PhaseLateness{Phase: index, Lateness: n.takeLateness()}})
+		}
+	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
 	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/scheduler"
@@ -131,6 +132,9 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	} else if h.isSpare() {
 		config.OnUnknownGroup = h.joinGroup
 	}
+	if s.TracesStages {
+		config.OnSlowProposal, config.SlowProposalThreshold = h.recordProposal, time.Nanosecond
+	}
 	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock, ZoneDistance: h.distance}
 	config.Dial = func(ctx context.Context, peer termraft.HostID, address string) (net.Conn, error) {
 		return dialer.DialPeer(ctx, workload.GetHostIndex(peer), address)
@@ -152,6 +156,15 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	var err error
 	config.TLS, err = newTLSConfig(h.Config)
 	return config, err
+}
+
+func (h *host) recordProposal(_ context.Context, proposal termraft.SlowProposal) {
+	if proposal.Err == nil && h.readClock() >= 0 {
+		h.recorder.RecordProposal(uint64(proposal.Group), history.ProposalTrace{
+			Index: proposal.Index, End: history.Now(),
+			QueueTime: proposal.QueueTime, CommitTime: proposal.CommitTime, ApplyTime: proposal.ApplyTime,
+		})
+	}
 }
 
 func (h *host) cutPowerOnSignal(signals <-chan os.Signal, disk *diskfault.Disk) {

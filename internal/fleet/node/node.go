@@ -236,6 +236,7 @@ func (n *node) runStep(processCtx context.Context, command Command) error {
 
 func (n *node) beginLoad(ctx context.Context, start history.Time) error {
 	n.start.Store(int64(start))
+	go n.reportLateness(ctx)
 	if n.host != nil {
 		n.host.startFaults(ctx)
 	}

@@ -107,12 +107,13 @@ type HostStall struct {
 // Message is one line of a child's output.
 type Message struct {
 	// CompletedStep answers a Command; Error is empty if the step succeeded.
-	CompletedStep Step               `json:",omitempty"`
-	Error         string             `json:",omitempty"`
-	Progress      *Progress          `json:",omitempty"`
-	Sample        *report.Sample     `json:",omitempty"`
-	Stall         *HostStall         `json:",omitempty"`
-	Violation     *history.Violation `json:",omitempty"`
+	CompletedStep Step                  `json:",omitempty"`
+	Error         string                `json:",omitempty"`
+	Progress      *Progress             `json:",omitempty"`
+	Sample        *report.Sample        `json:",omitempty"`
+	Lateness      *report.PhaseLateness `json:",omitempty"`
+	Stall         *HostStall            `json:",omitempty"`
+	Violation     *history.Violation    `json:",omitempty"`
 	// FinalGroups maps the sender of a managed scenario to the groups in which it votes at the end.
 	FinalGroups map[int][]int `json:",omitempty"`
 }

@@ -60,6 +60,7 @@ func (s *Summary) addMachine(other *Summary) error {
 	s.Findings.Merge(&other.Findings)
 	s.Violations = append(s.Violations, other.Violations...)
 	s.Faults, s.Extras = append(s.Faults, other.Faults...), append(s.Extras, other.Extras...)
+	s.SetupSteps = append(s.SetupSteps, other.SetupSteps...)
 	for phase := range s.Totals {
 		s.Totals[phase].merge(&other.Totals[phase])
 	}
@@ -98,7 +99,7 @@ func (s *Summary) buildReport() *Report {
 		HeapBytes:    Change{s.Before.HeapBytes, s.After.HeapBytes},
 		DiskBytes:    Change{s.Before.DiskBytes, s.After.DiskBytes},
 		MaxRSSBytes:  s.MaxRSSBytes, Extras: make(map[string]float64), Checks: s.listChecks(), Faults: s.listFaults(),
-		TimelineWindowSeconds: s.Series.WindowSeconds,
+		TimelineWindowSeconds: s.Series.WindowSeconds, SetupSteps: listSetupSteps(s.SetupSteps),
 	}
 	report.Passed = len(report.Violations) == 0 && len(report.ListUnverifiedChecks()) == 0
 	for _, extra := range mergeExtras(s.Extras) {
@@ -112,7 +113,7 @@ func (s *Summary) buildReport() *Report {
 	for i, phase := range s.Phases {
 		report.Phases = append(report.Phases, PhaseFigures{
 			cmp.Or(phase.Name, fmt.Sprintf("phase %d", i+1)), elapsed.Seconds(),
-			s.Totals[i].computeFigures(phase.Duration, &overall, s.Classes),
+			s.Totals[i].computeFigures(phase.Duration, &overall, s.Classes), compareMachines(s.Totals[i].Machines),
 		})
 		elapsed += phase.Duration
 	}
@@ -144,6 +145,9 @@ func (t *totals) computeFigures(duration time.Duration, overall *totals, classNa
 		HealthyHostLatency:  computeLatency(&t.HealthyHosts, overall.HealthyHosts.Max),
 		FaultyHostLatency:   computeLatency(&t.FaultyHosts, overall.FaultyHosts.Max),
 		HostCPUSeconds:      ToMilliseconds(t.CPU.Round(time.Millisecond)) / 1000,
+		WriteStages:         t.WriteStages.computeFigures(), ReadStages: t.ReadStages.computeFigures(),
+		ProposalStages: t.ProposalStages.computeFigures(), Hosts: t.listHostFigures(duration),
+		Lateness: t.Lateness.computeLatencies(),
 	}
 }
 

@@ -98,6 +98,7 @@ func (r *Report) listRows() []row {
 				r.HealthyHostLatency, formatMilliseconds(r.MaxHealthyHostGapMs))},
 			row{"faulty hosts", r.FaultyHostLatency.String()})
 	}
+	rows = slices.Concat(rows, r.WriteStages.listRows("write"), r.ReadStages.listRows("read"))
 	gaps := "longest " + formatMilliseconds(r.MaxCommitGapMs)
 	if len(r.Faults) > 0 || r.RecoveryMs > 0 {
 		gaps += "; recovery after the last fault " + formatMilliseconds(r.RecoveryMs)

@@ -30,6 +30,7 @@ type Report struct {
 	MaxRSSBytes int64              `json:"max_rss_bytes"` // of any one host
 	Extras      map[string]float64 `json:"extras"`
 	Checks      []Check            `json:"checks"`
+	SetupSteps  []SetupStep        `json:"setup"`
 	Phases      []PhaseFigures     `json:"phases"`
 	Faults      []FaultMark        `json:"faults"`
 	// TimelineWindowSeconds is the resolution of the latencies and resources in Timeline. Its counts are exact.
@@ -50,6 +51,14 @@ type Figures struct {
 	FaultyHostLatency  Latency `json:"faulty_host_latency_ms"`
 	// MaxHealthyHostGapMs is MaxCommitGapMs without the writes that a faulty host answered.
 	MaxHealthyHostGapMs float64 `json:"max_healthy_host_gap_ms"`
+
+	WriteStages *StageFigures `json:"write_stages_ms,omitempty"`
+	ReadStages  *StageFigures `json:"read_stages_ms,omitempty"`
+	// ProposalStages covers the library calls alone, as the hosts traced them.
+	ProposalStages *StageFigures `json:"proposal_stages_ms,omitempty"`
+	Hosts          []HostFigures `json:"hosts,omitempty"`
+	// Lateness has the times by which the delays of each kind of emulated device were too long.
+	Lateness map[string]Latency `json:"emulation_lateness_ms,omitempty"`
 }
 
 // RequestFigures holds the measurements of a set of requests. Counts are of writes unless named otherwise.
@@ -75,6 +84,7 @@ type PhaseFigures struct {
 	Name         string  `json:"name"`
 	StartSeconds float64 `json:"start_s"`
 	Figures
+	MachineFigures
 }
 
 // Outcomes counts proposal calls by their result.

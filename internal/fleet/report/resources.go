@@ -134,10 +134,16 @@ func (s *summarizer) addCounters(samples []Sample) {
 		period := history.Interval{Start: previous.Time, End: max(sample.Time, previous.Time+1)}
 		for phase, bounds := range s.phases {
 			share := float64(period.MeasureOverlap(bounds.Start, bounds.End)) / float64(period.Duration())
+			if share == 0 {
+				continue
+			}
+			host := s.Totals[phase].getHost(sample.Host)
+			host.LeaderTime += time.Duration(sample.Leaders) * period.MeasureOverlap(bounds.Start, bounds.End)
 			if previous.Stage == StageBefore { // the host was idle until time 0
 				share *= float64(period.Duration()) / float64(period.MeasureOverlap(s.run.Start, period.End))
 			}
-			s.Totals[phase].CPU += time.Duration(share * float64(sample.CPU-previous.CPU))
+			cpuTime := time.Duration(share * float64(sample.CPU-previous.CPU))
+			s.Totals[phase].CPU, host.CPU = s.Totals[phase].CPU+cpuTime, host.CPU+cpuTime
 		}
 		middle, changes := period.Start.Add(period.Duration()/2), sample.LeaderChanges-previous.LeaderChanges
 		s.findTotals(middle).LeaderChanges += changes

@@ -23,7 +23,10 @@ type Run struct {
 	Faults                []Fault  // for the charts; Merge removes duplicates
 	Samples               []Sample
 	Extras                []Extra
-	Violations            []history.Violation // found by the caller, such as a host that crashed by itself
+	Lateness              []PhaseLateness
+	SetupSteps            []MachineStep
+	PhaseUsage            map[int]MachinePhase // by the index of the phase
+	Violations            []history.Violation  // found by the caller, such as a host that crashed by itself
 }
 
 // Phase is one phase of the load.
@@ -80,12 +83,13 @@ type Summary struct {
 	// GroupsDetached says that Groups is in a file of its own.
 	GroupsDetached bool `json:"groups_detached,omitempty"`
 
-	Phases  []Phase  `json:"phases"`
-	Classes []string `json:"classes,omitempty"`
-	Faults  []Fault  `json:"faults,omitempty"`
-	Extras  []Extra  `json:"extras,omitempty"`
-	Totals  []totals `json:"totals"` // by phase
-	Series  series   `json:"series"`
+	Phases     []Phase       `json:"phases"`
+	Classes    []string      `json:"classes,omitempty"`
+	Faults     []Fault       `json:"faults,omitempty"`
+	Extras     []Extra       `json:"extras,omitempty"`
+	Totals     []totals      `json:"totals"` // by phase
+	Series     series        `json:"series"`
+	SetupSteps []MachineStep `json:"setup_steps,omitempty"`
 
 	MaxCall     time.Duration `json:"max_call"`
 	Recovery    time.Duration `json:"recovery"`
@@ -107,6 +111,15 @@ type totals struct {
 	MaxHealthyHostGap time.Duration       `json:"max_healthy_host_gap"`
 	// Classes is empty unless the run has classes.
 	Classes []requestTotals `json:"classes,omitempty"`
+
+	WriteStages    stageTotals         `json:"write_stages,omitempty"`
+	ReadStages     stageTotals         `json:"read_stages,omitempty"`
+	ProposalStages stageTotals         `json:"proposal_stages,omitempty"`
+	Hosts          map[int]*hostTotals `json:"hosts,omitempty"`
+	Lateness       Lateness            `json:"lateness,omitempty"`
+	Machines       []MachinePhase      `json:"machines,omitempty"`
+	// lastEnd is the latest end of a request on this machine.
+	lastEnd history.Time
 }
 
 func (t *totals) merge(other *totals) {
@@ -118,6 +131,12 @@ func (t *totals) merge(other *totals) {
 	for class := range other.Classes {
 		t.getClass(class).merge(&other.Classes[class])
 	}
+	t.WriteStages.merge(other.WriteStages)
+	t.ReadStages.merge(other.ReadStages)
+	t.ProposalStages.merge(other.ProposalStages)
+	t.mergeHosts(other)
+	t.Lateness.merge(other.Lateness)
+	t.Machines = append(t.Machines, other.Machines...)
 	t.CPU += other.CPU
 	t.LeaderChanges += other.LeaderChanges
 }
@@ -143,6 +162,7 @@ func Summarize(ctx context.Context, run Run) (*Summary, error) {
 		Version: summaryVersion, Name: run.Name, Machine: run.Machine, MachineCount: run.MachineCount,
 		ReplicaCount: run.ReplicaCount, Phases: run.Phases, Faults: run.Faults, Extras: mergeExtras(run.Extras),
 		Totals: make([]totals, len(run.Phases)), Series: newSeries(countSeconds(run.Phases)), Classes: run.Classes,
+		SetupSteps: run.SetupSteps,
 	}}
 	s.isFaultyHost = map[int]bool{}
 	for _, fault := range run.Faults {
@@ -165,6 +185,15 @@ func Summarize(ctx context.Context, run Run) (*Summary, error) {
 	}
 	s.Findings, s.Groups, s.MaxCall, s.Recovery = result.Findings, result.Groups, result.MaxCall, result.Recovery
 	s.addSamples()
+	for _, process := range run.Lateness {
+		s.Totals[process.Phase].Lateness.merge(process.Lateness)
+	}
+	for phase, usage := range run.PhaseUsage {
+		if lastEnd := s.Totals[phase].lastEnd; lastEnd != 0 {
+			usage.FinishSeconds = ToMilliseconds(lastEnd.Sub(run.Start).Round(time.Millisecond)) / 1000
+		}
+		s.Totals[phase].Machines = []MachinePhase{usage}
+	}
 	return s.Summary, nil
 }
 
@@ -195,12 +224,14 @@ func (s *summarizer) getTimelineEnd() history.Time {
 }
 
 func (s *summarizer) addOperations(operations *history.Operations) {
+	s.addStages(operations)
 	for operation := range operations.IterateMeasured() {
 		if !operation.Committed {
 			operation.End = max(operation.End, s.run.End) // giving up early must not look fast
 		}
 		latency, phase := operation.End.Sub(operation.Intended), s.findTotals(operation.Intended)
 		phase.addOperation(&operation, latency)
+		phase.lastEnd = max(phase.lastEnd, operation.End)
 		if len(s.Classes) > 0 {
 			phase.getClass(int(operation.Class)).addOperation(&operation, latency)
 		}

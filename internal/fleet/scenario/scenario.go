@@ -72,6 +72,7 @@ type Scenario struct {
 	DeadHostTimeout    Seconds      `json:"dead_host_timeout_s,omitzero"`
 	TLS                bool         `json:"tls,omitzero"`
 	MeasureStalls      bool         `json:"measure_stalls,omitzero"`
+	TracesStages       bool         `json:"trace_stages,omitzero"`
 	BallastBytes       int64        `json:"ballast_bytes,omitzero"`
 	ClientMachines     int          `json:"client_machines,omitzero"`
 	LoadMachines       []int        `json:"load_machines,omitzero"`

@@ -23,13 +23,17 @@ func NewClientDriver(config Config, clientConfig scheduler.ClientConfig, reportV
 	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
 	clientConfig.ReadFromAnyReplica = true
-	clientConfig.ObserveAttempt = s.handleAttempt
+	clientConfig.ObserveAttempt = func(attempt scheduler.Attempt) { s.handleAttempt(&attempt, nil) }
 	var err error
 	if config.Scenario.Load == scenario.LoadWorkers {
 		if s.driver.workerClients, err = newWorkerClients(s.driver, clientConfig); err != nil {
 			return nil, err
 		}
 	}
+	// The workers' own clients are not timed: they dial seeds, whose host ids are unknown.
+	writes := newWriteTimes(config)
+	clientConfig.Dial = writes.wrapDial(clientConfig.Dial)
+	clientConfig.ObserveAttempt = func(attempt scheduler.Attempt) { s.handleAttempt(&attempt, writes) }
 	if s.client, err = scheduler.NewClient(clientConfig); config.Scenario.HasWatches {
 		s.driver.watchers = newWatchers(s.client, reportViolation)
 	}
@@ -52,15 +56,18 @@ func (s *clientSender) sendOperation(op *operation, command []byte) {
 	cmp.Or(sender.client, s.client).Send(request, s.onDone)
 }
 
-func (s *clientSender) handleAttempt(attempt scheduler.Attempt) {
+func (s *clientSender) handleAttempt(attempt *scheduler.Attempt, writes *writeTimes) {
+	op := s.getOperation(attempt.Request.Tag)
 	// Without a reply, NotLeader means that the request never left the client.
-	if attempt.Replied || attempt.Outcome != termraft.NotLeader {
+	if op.kind.isRecorded() && (attempt.Replied || attempt.Outcome != termraft.NotLeader) {
 		var reply *scheduler.Reply
 		if attempt.Replied {
 			reply = &attempt.Reply
 		}
-		s.getOperation(attempt.Request.Tag).recordAttempt(GetHostIndex(attempt.Host),
+		record := op.describeAttempt(GetHostIndex(attempt.Host),
 			history.TimeOf(attempt.SentAt), history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
+		record.WriteDelay = writes.measureDelay(attempt.Host, attempt.SentAt)
+		op.ticket.RecordAttempt(record)
 	}
 	s.updateSlot(attempt.Request.Tag, -1, false, attempt.Err == nil)
 }

@@ -40,9 +40,12 @@ func NewObjectDriver(config Config, clientConfig remote.ClientConfig, reportViol
 	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
 	clientConfig.ReadFromAnyReplica, clientConfig.MaxSessionWindow = true, objectSessionWindow
-	clientConfig.ObserveAttempt = s.handleAttempt
+	dial := clientConfig.Dial
 	class := &config.Scenario.Classes[config.Class-scenario.FirstObjectClass]
 	for range 1 + max(1, class.Clients*len(config.Assignments)/class.Groups) {
+		writes := newWriteTimes(config)
+		clientConfig.Dial = writes.wrapDial(dial)
+		clientConfig.ObserveAttempt = func(attempt remote.Attempt) { s.handleAttempt(&attempt, writes) }
 		client, err := remote.NewClient(clientConfig)
 		if err != nil {
 			s.close()
@@ -111,7 +114,7 @@ func (s *objectSender) sendOperation(op *operation, command []byte) {
 	clients[op.id%uint64(len(clients))].Send(request, s.onDone)
 }
 
-func (s *objectSender) handleAttempt(attempt remote.Attempt) {
+func (s *objectSender) handleAttempt(attempt *remote.Attempt, writes *writeTimes) {
 	op := s.getOperation(attempt.Request.Tag)
 	// Without a reply, NotLeader means that the request never left the client.
 	if op.kind.isRecorded() && (attempt.Replied || attempt.Outcome != termraft.NotLeader) {
@@ -121,6 +124,7 @@ func (s *objectSender) handleAttempt(attempt remote.Attempt) {
 		}
 		record := op.describeAttempt(GetHostIndex(attempt.Host),
 			history.TimeOf(attempt.SentAt), history.TimeOf(attempt.EndedAt), reply, attempt.CallDuration)
+		record.WriteDelay = writes.measureDelay(attempt.Host, attempt.SentAt)
 		if attempt.Err == nil {
 			var err error
 			if record.Value, err = decodeObjectValue(op, attempt.Value.Data); err != nil {

@@ -55,11 +55,12 @@ func (d *Distance) DelayWrites(socket net.Conn) net.Conn {
 	return delayed
 }
 
-// GetLateness returns the times by which the segments so far were sent later than the delay says.
-func (d *Distance) GetLateness() histogram.Histogram {
+// TakeLateness returns the times by which the segments since the previous call were sent later than the delay says.
+func (d *Distance) TakeLateness() (lateness histogram.Histogram) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.lateness.Clone()
+	lateness, d.lateness = d.lateness, lateness
+	return lateness
 }
 
 // Close releases the timer. The connections continue with the runtime's timers.

@@ -35,7 +35,7 @@ func TestDistanceDeliversDataInOrderAndNeverEarly(t *testing.T) {
 	if received, err := io.ReadAll(receiver); err != nil || !bytes.Equal(received, sent[1:]) {
 		t.Errorf("received %q with the error %v, expected %q", received, err, sent[1:])
 	}
-	if lateness := distance.GetLateness(); lateness.CountSuccesses() != int64(len(sent)+1) {
+	if lateness := distance.TakeLateness(); lateness.CountSuccesses() != int64(len(sent)+1) {
 		t.Errorf("%d segments were measured, expected %d and the close", lateness.CountSuccesses(), len(sent))
 	}
 }

@@ -71,6 +71,14 @@ func (v *Volume) GetStatistics() Statistics {
 	return statistics
 }
 
+// TakeLateness returns Statistics.Lateness, and resets it.
+func (v *Volume) TakeLateness() (lateness histogram.Histogram) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	lateness, v.statistics.Lateness = v.statistics.Lateness, lateness
+	return lateness
+}
+
 // reserveWrite queues byteCount contiguous bytes, and returns the time at which they have passed both limits.
 func (v *Volume) reserveWrite(byteCount int64) time.Time {
 	v.mutex.Lock()
