@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -85,7 +84,7 @@ func openWithComparisonCount(t *testing.T, apply func(*pebblestore.Batch, termra
 		return bytes.Compare(a, b)
 	}
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Apply: apply, Configure: func(options *pebble.Options) { options.FS, options.Comparer = pebblevfs.NewMem(), &comparer },
+		Apply: apply, Configure: func(options *pebble.Options) { options.FS, options.Comparer = newMemoryFS(), &comparer },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -94,7 +93,7 @@ func (m modelState) applyRandomOperations(batch *pebblestore.Batch, random *rand
 func openWithApply(t *testing.T, cacheBytes int64, apply func(*pebblestore.Batch, termraft.Entry) (any, error)) *pebblestore.Database {
 	database, err := pebblestore.Open("database", pebblestore.Options{
 		Apply: apply, CacheBytes: cacheBytes,
-		Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = pebblevfs.NewMem(), 256<<10 },
+		Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = newMemoryFS(), 256<<10 },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, database.Close()) })

@@ -18,8 +18,8 @@ import (
 )
 
 // writeBlobFiles gives each of groups 1 and 2 one value in a blob file of its own, and returns the path of the first.
-func writeBlobFiles(t *testing.T) (*pebblevfs.MemFS, string) {
-	fs := pebblevfs.NewCrashableMem()
+func writeBlobFiles(t *testing.T) (*memoryFS, string) {
+	fs := newCrashableFS()
 	for group := range termraft.GroupID(2) {
 		runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(group+1), 1, 2<<10) })
 	}
@@ -85,7 +85,7 @@ func TestDamagedBlobFileEndsOnlyOneRun(t *testing.T) {
 func TestFlushOfABlobFileWaitsForSpace(t *testing.T) {
 	for _, keyCount := range []int{1, 10, 500} { // within Pebble's buffer, one piece, and several
 		runInBubble(t, func(t *testing.T) {
-			memory := pebblevfs.NewCrashableMem()
+			memory := newCrashableFS()
 			volume := &measuredVolume{}
 			volume.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".blob") && measurePath(memory, "database") > volume.capacityBytes.Load() {
@@ -119,7 +119,7 @@ func TestFailedSyncOfABlobFileEndsTheProcessWithItsCause(t *testing.T) {
 		return
 	}
 	var isFailing atomic.Bool
-	database := openDatabase(t, errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	database := openDatabase(t, errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isSync := operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData; isSync && isFailing.Load() {
 			return syscall.EIO
 		}

@@ -134,13 +134,13 @@ func invertLastManifestRecord(t *testing.T, fs pebblevfs.FS) {
 	invertByte(t, fs, listPaths(t, fs, "database", "MANIFEST-")[1], func(size int) int { return size - 10 })
 }
 
-func cloneAllData(fs *pebblevfs.MemFS) *pebblevfs.MemFS {
+func cloneAllData(fs *memoryFS) *memoryFS {
 	return fs.CrashClone(pebblevfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
 }
 
 // writeSessions gives group 1 batches in three tables, a blob file and two log files, and group 2 three batches in the first table.
-func writeSessions(t *testing.T) *pebblevfs.MemFS {
-	fs := pebblevfs.NewCrashableMem()
+func writeSessions(t *testing.T) *memoryFS {
+	fs := newCrashableFS()
 	writeSessionsTo(t, enableLog(fs))
 	return fs
 }
@@ -160,13 +160,13 @@ func writeSessionsTo(t *testing.T, fs pebblevfs.FS) {
 func TestDamagedFileLeavesAPrefixOfEachGroup(t *testing.T) {
 	t.Run("with a log", func(t *testing.T) { testDamagedFiles(t, writeSessions(t)) })
 	t.Run("without a log", func(t *testing.T) {
-		fs := pebblevfs.NewCrashableMem()
+		fs := newCrashableFS()
 		writeSessionsTo(t, fs)
 		testDamagedFiles(t, fs)
 	})
 }
 
-func testDamagedFiles(t *testing.T, original *pebblevfs.MemFS) {
+func testDamagedFiles(t *testing.T, original *memoryFS) {
 	damages := map[string]func(*testing.T, pebblevfs.FS, string){
 		"removed": func(t *testing.T, fs pebblevfs.FS, path string) { require.NoError(t, fs.Remove(path)) },
 		"emptied": func(t *testing.T, fs pebblevfs.FS, path string) { writeFile(t, fs, path, nil) },
@@ -210,8 +210,8 @@ func TestMissingManifestMarkerKeepsTheTables(t *testing.T) {
 }
 
 // writeGap returns a database that has lost the second of three sessions of group 1. Group 2 is whole.
-func writeGap(t *testing.T) *pebblevfs.MemFS {
-	fs := pebblevfs.NewCrashableMem()
+func writeGap(t *testing.T) *memoryFS {
+	fs := newCrashableFS()
 	for session := range 3 {
 		runSession(t, enableLog(fs), func(database *pebblestore.Database) {
 			appendValues(t, database.NewStore(1), 3, 10)
@@ -241,7 +241,7 @@ func checkSalvagedGap(t *testing.T, fs pebblevfs.FS) {
 func TestQuarantineKeepsUndamagedGroupsThroughAPowerLossAtEveryStep(t *testing.T) {
 	fs := writeGap(t)
 	require.NoError(t, syncDirectory(fs, "database"))
-	var images []*pebblevfs.MemFS
+	var images []*memoryFS
 	semaphore := make(chan struct{}, 1)
 	checkSalvagedGap(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -269,7 +269,7 @@ func TestDamagedTableEndsOnlyOneRun(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const idStride = 1 << 40
 			valueCount := 903 / int(groupCount)
-			fs := pebblevfs.NewCrashableMem()
+			fs := newCrashableFS()
 			runSession(t, fs, func(database *pebblestore.Database) {
 				for number := range groupCount {
 					appendValues(t, database.NewStore((number+1)*idStride), valueCount, 50)

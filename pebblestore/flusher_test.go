@@ -19,7 +19,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
-func expectSyncedIndex(t *testing.T, memory *pebblevfs.MemFS, store *pebblestore.Store, expected uint64) {
+func expectSyncedIndex(t *testing.T, memory *memoryFS, store *pebblestore.Store, expected uint64) {
 	t.Helper()
 	if index, err := store.SyncState(); err != nil || index != expected {
 		t.Fatalf("SyncState returned %d with error %v, expected %d", index, err, expected)
@@ -29,7 +29,7 @@ func expectSyncedIndex(t *testing.T, memory *pebblevfs.MemFS, store *pebblestore
 
 func TestBatchesBecomeDurableAfterSecondsOrWithALabel(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		memory := pebblevfs.NewCrashableMem()
+		memory := newCrashableFS()
 		runSession(t, memory, func(database *pebblestore.Database) {
 			store := database.NewStore(1)
 			appendValues(t, store, 1, 10)
@@ -48,7 +48,7 @@ func TestBatchesBecomeDurableAfterSecondsOrWithALabel(t *testing.T) {
 }
 
 func TestLabelsOfManyGroupsShareTheirFlushes(t *testing.T) {
-	database := openDatabase(t, pebblevfs.NewMem())
+	database := openDatabase(t, newMemoryFS())
 	var syncs sync.WaitGroup
 	for group := range termraft.GroupID(100) {
 		require.NoError(t, database.NewStore(group).StoreLabel("label"))
@@ -78,7 +78,7 @@ func failTableWrites(fs pebblevfs.FS, isFailing *atomic.Bool) pebblevfs.FS {
 func TestFailingFlushLeavesAnIdleDatabaseRunning(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var isFailing atomic.Bool
-		memory := pebblevfs.NewCrashableMem()
+		memory := newCrashableFS()
 		volume := &measuredVolume{FS: failTableWrites(memory, &isFailing)}
 		volume.capacityBytes.Store(1 << 30)
 		runSession(t, volume, func(database *pebblestore.Database) {
@@ -111,7 +111,7 @@ func TestFailingFlushEndsTheProcessIfACallWaits(t *testing.T) {
 	}
 	// A stalled write holds a mutex of Pebble, which would stop a virtual clock.
 	var isFailing atomic.Bool
-	store := openDatabase(t, configuredFS{failTableWrites(pebblevfs.NewMem(), &isFailing), func(options *pebble.Options) {
+	store := openDatabase(t, configuredFS{failTableWrites(newMemoryFS(), &isFailing), func(options *pebble.Options) {
 		options.MemTableSize = 256 << 10
 	}}).NewStore(1)
 	isFailing.Store(true)
@@ -139,7 +139,7 @@ func TestFirstCommandOfAGroupChangesNoLabel(t *testing.T) {
 func TestSlowFlushStallsNoWrite(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var stallCount atomic.Int32
-		volume := errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		volume := errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".blob") {
 				time.Sleep(time.Minute)
 			}

@@ -87,7 +87,7 @@ func TestRestoreFreesTheOldValuesAndThenWritesNothing(t *testing.T) {
 	snapshot := encodeSnapshotOfValues(t, 200, sharedValueBytes)
 	runInBubble(t, func(t *testing.T) {
 		var writeCount, rewriteCount atomic.Int64
-		memory := pebblevfs.NewMem()
+		memory := newMemoryFS()
 		runSession(t, enableCompactions(countWrites(memory, &writeCount), &rewriteCount), func(database *pebblestore.Database) {
 			writeSharedBlobFile(t, database, sharedValueBytes)
 			time.Sleep(time.Minute)
@@ -143,7 +143,7 @@ func TestFailedRewriteFreesItsFileAndSucceedsLater(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				var rewriteCount atomic.Int64
 				var isFailing atomic.Bool
-				memory := pebblevfs.NewMem()
+				memory := newMemoryFS()
 				volume := &measuredVolume{FS: &rewriteFaultFS{memory, func() error {
 					if isFailing.Load() {
 						return test.writeErr
@@ -173,7 +173,7 @@ func TestFailedRewriteFreesItsFileAndSucceedsLater(t *testing.T) {
 }
 
 func TestRewriteOfADamagedBlobFileEndsOnlyOneRun(t *testing.T) {
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	runSession(t, configuredFS{memory, func(options *pebble.Options) { options.MemTableSize = 32 << 20 }}, func(database *pebblestore.Database) {
 		writeSharedBlobFile(t, database, sharedValueBytes)
 	})
@@ -217,7 +217,7 @@ func TestDeletedValuesOfAnIdleDatabaseFreeTheirSpace(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				var writeCount atomic.Int64
-				memory, value := pebblevfs.NewMem(), make([]byte, 64<<10)
+				memory, value := newMemoryFS(), make([]byte, 64<<10)
 				_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 				volume := &measuredVolume{FS: countWrites(memory, &writeCount)}
 				volume.capacityBytes.Store(1 << 30)
@@ -275,7 +275,7 @@ func startListing(t *testing.T, store *pebblestore.Store) termraft.StateIterator
 
 func TestOpenListingsKeepTheirStateButNoMemtable(t *testing.T) {
 	snapshot := encodeSnapshotOfValues(t, 200, sharedValueBytes)
-	runSession(t, pebblevfs.NewMem(), func(database *pebblestore.Database) {
+	runSession(t, newMemoryFS(), func(database *pebblestore.Database) {
 		var iterators []termraft.StateIterator
 		store := database.NewStore(1)
 		for range 10 {
@@ -298,7 +298,7 @@ func TestOpenListingsKeepTheirStateButNoMemtable(t *testing.T) {
 func TestSlowListingEndsOnlyIfItsTablesFillTheVolume(t *testing.T) {
 	for _, freeBytes := range []int64{1 << 30, 200 << 10} {
 		runInBubble(t, func(t *testing.T) {
-			memory := pebblevfs.NewMem()
+			memory := newMemoryFS()
 			volume := &measuredVolume{FS: memory}
 			volume.capacityBytes.Store(1 << 30)
 			runSession(t, enableCompactions(volume, new(atomic.Int64)), func(database *pebblestore.Database) {
@@ -323,7 +323,7 @@ func TestSlowListingEndsOnlyIfItsTablesFillTheVolume(t *testing.T) {
 func TestRepeatedFlushDoesNotCoverLaterBatches(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		var isFailing atomic.Bool
-		memory := pebblevfs.NewCrashableMem()
+		memory := newCrashableFS()
 		volume := &measuredVolume{FS: failTableWrites(memory, &isFailing)}
 		volume.capacityBytes.Store(7 << 20) // too little for a reserve
 		database, _, err := openWithFailures(volume, "database")
@@ -352,7 +352,7 @@ func TestCompactionsOfOverwrittenValuesStaySmallerThanAnEighthOfTheVolume(t *tes
 	const capacityBytes, keyCount, commandCount = 256 << 20, 80_000, 120_000
 	runInBubble(t, func(t *testing.T) {
 		var maxOutputBytes atomic.Uint64
-		volume, random := &measuredVolume{FS: pebblevfs.NewMem()}, rand.NewChaCha8([32]byte{})
+		volume, random := &measuredVolume{FS: newMemoryFS()}, rand.NewChaCha8([32]byte{})
 		volume.capacityBytes.Store(capacityBytes)
 		database, err := pebblestore.Open("database", pebblestore.Options{
 			Apply: func(batch *pebblestore.Batch, entry termraft.Entry) (any, error) {

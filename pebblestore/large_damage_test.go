@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
@@ -29,7 +28,7 @@ func TestDamageToALargeValueIsReportedPromptly(t *testing.T) {
 // Pebble's search for a flipped bit computes checksums of 10 TiB here, which no machine finishes within the timeout.
 func testPromptReport(t *testing.T, extension string, configure func(*pebble.Options)) {
 	const valueBytes, timeout = 32 << 20, time.Minute
-	fs := configuredFS{pebblevfs.NewMem(), configure}
+	fs := configuredFS{newMemoryFS(), configure}
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 1, valueBytes) })
 	runSession(t, fs, func(*pebblestore.Database) {})
 	invertByte(t, fs, listPaths(t, fs, "database", extension)[0], func(size int) int { return size / 2 })
@@ -59,7 +58,7 @@ func TestReadOfADamagedLargeValueEndsOnlyOneRun(t *testing.T) {
 
 func testReadOfDamagedLargeValue(t *testing.T, extension string, configure func(*pebble.Options)) {
 	const valueCount, valueBytes = 5, 128 << 10
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	fs := configuredFS{memory, configure}
 	runSession(t, fs, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), valueCount, valueBytes)
@@ -81,7 +80,7 @@ func testReadOfDamagedLargeValue(t *testing.T, extension string, configure func(
 }
 
 func TestLargeReadAcrossBlocksIsNoDamage(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	fs := configuredFS{memory, disableValueSeparation}
 	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 2, 128<<10) })
 	runSession(t, fs, func(*pebblestore.Database) {})

@@ -31,7 +31,7 @@ func (g *modelGroup) resetTo(index uint64, state modelState) {
 type modelRun struct {
 	t         *testing.T
 	random    *rand.Rand
-	fs        *pebblevfs.MemFS
+	fs        *memoryFS
 	hasLog    bool
 	database  *pebblestore.Database
 	groups    [4]modelGroup
@@ -122,7 +122,7 @@ func (r *modelRun) runStep() {
 func TestEveryOperationMatchesAModelThroughPowerLosses(t *testing.T) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			run := &modelRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), fs: pebblevfs.NewCrashableMem(), hasLog: seed%4 == 3}
+			run := &modelRun{t: t, random: rand.New(rand.NewPCG(seed, 0)), fs: newCrashableFS(), hasLog: seed%4 == 3}
 			for number := range run.groups {
 				run.groups[number].resetTo(0, modelState{})
 			}

@@ -1,6 +1,7 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -90,6 +91,10 @@ func (m mountFS) ReuseForWrite(oldName, name string, category pebblevfs.DiskWrit
 
 // Link implements pebblevfs.FS. Pebble links the tables that it ingests.
 func (m mountFS) Link(oldName, name string) error {
+	// MemFS.Link takes a read lock twice, so it deadlocks with the CrashClone of a program's test. The callers copy instead.
+	if _, isMemory := pebblevfs.Root(m.FS).(*pebblevfs.MemFS); isMemory {
+		return errors.ErrUnsupported
+	}
 	err := m.runChecked(func() error { return m.FS.Link(oldName, name) })
 	if err == nil && isTableFile(name) && !strings.HasSuffix(oldName, linkSuffix) {
 		m.database.tableFiles.addTable(name, true)

@@ -45,7 +45,7 @@ func TestDamagedOptionsFileIsReplacedButAnotherMergerIsRefused(t *testing.T) {
 }
 
 func TestOpenNeedsNoSpaceForTheOptionsChecksum(t *testing.T) {
-	fs := errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fs := errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, "options-checksum") {
 			return syscall.ENOSPC
 		}

@@ -31,7 +31,7 @@ func TestFailedWriteOfATableClosesItsFile(t *testing.T) {
 	for _, keyCount := range []int{10, 12_000} { // the last piece fails, or an earlier one
 		runInBubble(t, func(t *testing.T) {
 			var isFailing atomic.Bool
-			volume := &outputCountingFS{FS: failTableWrites(pebblevfs.NewMem(), &isFailing)}
+			volume := &outputCountingFS{FS: failTableWrites(newMemoryFS(), &isFailing)}
 			runSession(t, enableCompactions(volume, new(atomic.Int64)), func(database *pebblestore.Database) {
 				writeSharedBlobFile(t, database, 10) // so that the memtable is large
 				appendValues(t, database.NewStore(4), keyCount, 900)

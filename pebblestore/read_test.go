@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
@@ -16,7 +15,7 @@ import (
 
 func TestFailedRestoreLeavesTheOldState(t *testing.T) {
 	for _, keyCount := range []int{10, 100} { // for a batch and for tables
-		fs, snapshot := pebblevfs.NewMem(), encodeSnapshotOfValues(t, keyCount, 8<<10)
+		fs, snapshot := newMemoryFS(), encodeSnapshotOfValues(t, keyCount, 8<<10)
 		runSession(t, fs, func(database *pebblestore.Database) {
 			appendValues(t, database.NewStore(1), 3, 10)
 			if database.NewStore(1).Restore(bytes.NewReader(snapshot[:len(snapshot)/2])) == nil {
@@ -32,7 +31,7 @@ func TestFailedRestoreLeavesTheOldState(t *testing.T) {
 
 func TestViewKeepsItsStateThroughARestoreAndADeletion(t *testing.T) {
 	const keyCount, valueBytes = 100, 8 << 10
-	database := openDatabase(t, pebblevfs.NewMem())
+	database := openDatabase(t, newMemoryFS())
 	store := database.NewStore(1)
 	appendValues(t, store, keyCount, valueBytes)
 	expected := takeSnapshot(t, store)
@@ -61,7 +60,7 @@ func TestEmptyValueIsNeverNil(t *testing.T) {
 		}))
 	}
 	database, err := pebblestore.Open("database", pebblestore.Options{
-		Configure: func(options *pebble.Options) { options.FS = pebblevfs.NewMem() },
+		Configure: func(options *pebble.Options) { options.FS = newMemoryFS() },
 		Apply: func(batch *pebblestore.Batch, _ termraft.Entry) (any, error) {
 			return nil, errors.Join(batch.Merge(key, nil), checkValue(&batch.Reader))
 		},

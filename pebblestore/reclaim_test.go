@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
@@ -13,7 +12,7 @@ import (
 
 func TestDeletionFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 	const capacityBytes, maxUsedBytes = 1 << 30, 1 << 20
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume := &measuredVolume{FS: newMemoryFS()}
 	volume.capacityBytes.Store(capacityBytes)
 	runSession(t, volume, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(2), 3, 10)
@@ -44,7 +43,7 @@ func TestDeletionFreesItsSpaceWithoutFurtherWrites(t *testing.T) {
 func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const capacityBytes, freeBytes, keyCount, valueBytes = 1 << 30, 64 << 10, 70, 64 << 10
-		volume := &measuredVolume{FS: pebblevfs.NewMem()}
+		volume := &measuredVolume{FS: newMemoryFS()}
 		volume.capacityBytes.Store(capacityBytes)
 		measureFreeBytes := func() int64 {
 			time.Sleep(time.Minute)
@@ -66,7 +65,7 @@ func TestDeletionFreesItsSpaceIfTheLogExceedsTheFreeSpace(t *testing.T) {
 
 func TestDeletionFreesItsSpaceIfTheFlushOfOtherGroupsDoesNotFit(t *testing.T) {
 	const keyCount, valueBytes = 64, 64 << 10
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume := &measuredVolume{FS: newMemoryFS()}
 	volume.capacityBytes.Store(7 << 20) // too little for a reserve
 	runSession(t, configuredFS{volume, func(options *pebble.Options) { options.MemTableSize = 32 << 20 }}, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
@@ -88,7 +87,7 @@ func TestDeletionFreesItsSpaceIfTheFlushOfOtherGroupsDoesNotFit(t *testing.T) {
 func TestDeletionBesideAnOpenViewFreesItsSpace(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const maxTableBytes = 1 << 20
-		runSession(t, pebblevfs.NewMem(), func(database *pebblestore.Database) {
+		runSession(t, newMemoryFS(), func(database *pebblestore.Database) {
 			store, other := database.NewStore(1), database.NewStore(2)
 			appendValues(t, other, 3, 10)
 			appendValues(t, store, 64, 64<<10)

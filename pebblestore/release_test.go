@@ -23,7 +23,7 @@ func loadSample(t *testing.T) pebblevfs.FS { return loadArchive(t, "testdata/fd9
 func loadArchive(t *testing.T, path string) pebblevfs.FS {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	for _, file := range archive.File {
 		if !file.FileInfo().IsDir() {
 			content, err := fs.ReadFile(archive, file.Name)

@@ -70,7 +70,7 @@ func countTableBytes(database *pebblestore.Database) int64 {
 }
 
 func encodeSnapshotOfValues(t *testing.T, keyCount, valueBytes int) []byte {
-	source := openDatabase(t, pebblevfs.NewMem()).NewStore(1)
+	source := openDatabase(t, newMemoryFS()).NewStore(1)
 	appendValues(t, source, keyCount, valueBytes)
 	view, err := source.Snapshot()
 	require.NoError(t, err)
@@ -83,7 +83,7 @@ func encodeSnapshotOfValues(t *testing.T, keyCount, valueBytes int) []byte {
 func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 	const keyCount, valueBytes = 512, 64 << 10
 	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume := &measuredVolume{FS: newMemoryFS()}
 	volume.capacityBytes.Store(keyCount * valueBytes / 2)
 	database, err := pebblestore.Open("database", pebblestore.Options{
 		Apply: applyQueueCommand, Configure: func(options *pebble.Options) { options.FS, options.MemTableSize = volume, 1<<20 },
@@ -112,7 +112,7 @@ func TestRestoreThatDoesNotFitFailsAndFreesItsSpace(t *testing.T) {
 func TestRepeatedRestoreTakesTheSpaceOfTheOldState(t *testing.T) {
 	const keyCount, valueBytes = 256, 64 << 10
 	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume := &measuredVolume{FS: newMemoryFS()}
 	volume.capacityBytes.Store(keyCount * valueBytes * 3 / 2)
 	runSession(t, volume, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
@@ -189,7 +189,7 @@ func checkSmallRestore(t *testing.T, initialBytes int64) {
 // free. The volume has initialBytes during Open, of which the reserve takes up to half.
 func openBesideUnflushedBatches(t *testing.T, initialBytes int64, hasLog bool) *pebblestore.Database {
 	const keyCount, valueBytes, freeBytes = 128, 64 << 10, 6 << 20
-	volume := &measuredVolume{FS: pebblevfs.NewMem()}
+	volume := &measuredVolume{FS: newMemoryFS()}
 	volume.capacityBytes.Store(initialBytes)
 	database := openDatabase(t, configuredFS{volume, func(options *pebble.Options) {
 		options.DisableWAL, options.MemTableSize = !hasLog, 32<<20
@@ -212,7 +212,7 @@ func TestRestoreWritesItsStateOnce(t *testing.T) {
 	const keyCount, valueBytes = 1000, 4 << 10
 	snapshot := encodeSnapshotOfValues(t, keyCount, valueBytes)
 	var writtenBytes atomic.Int64
-	runSession(t, byteCountingFS{pebblevfs.NewMem(), &writtenBytes}, func(database *pebblestore.Database) {
+	runSession(t, byteCountingFS{newMemoryFS(), &writtenBytes}, func(database *pebblestore.Database) {
 		require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(snapshot)), database.Flush())
 		checkPrefix(t, database, 1)
 	})

@@ -43,8 +43,8 @@ func describeStore(t *testing.T, database *pebblestore.Database) string {
 	return fmt.Sprintf("%d %s %s %d", checkPrefix(t, database, 1), label, tag, ids)
 }
 
-func writeOldState(t *testing.T) *pebblevfs.MemFS {
-	memory := pebblevfs.NewCrashableMem()
+func writeOldState(t *testing.T) *memoryFS {
+	memory := newCrashableFS()
 	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		store.SetHistoryTag("old")
@@ -60,7 +60,7 @@ func TestStagedSnapshotSurvivesAPowerLossAtEveryStep(t *testing.T) {
 		// Each step's states come after those of the previous one, and begin with the last of those.
 		states := []string{"3 label old []", "3 label old [7]", "40 label new [7]", "40 label new []"}
 		type image struct {
-			fs       *pebblevfs.MemFS
+			fs       *memoryFS
 			minState int32
 		}
 		var images []image
@@ -112,7 +112,7 @@ func TestStagedSnapshotSurvivesAPowerLossAtEveryStep(t *testing.T) {
 
 func TestRepeatedCommitKeepsLaterEntriesUntilAnotherRestore(t *testing.T) {
 	runForSmallAndLargeSnapshots(t, func(t *testing.T, snapshot []byte) {
-		database := openDatabase(t, pebblevfs.NewMem())
+		database := openDatabase(t, newMemoryFS())
 		store := database.NewStore(1)
 		require.NoError(t, store.StageSnapshot(7, 0, bytes.NewReader(snapshot)), store.CommitStaged(7))
 		appendValues(t, store, 1, 10)
@@ -152,7 +152,7 @@ func TestDamagedStagedSnapshotIsUnknown(t *testing.T) {
 
 func TestFailedStagingAndDeletionLeaveNoFiles(t *testing.T) {
 	runForSmallAndLargeSnapshots(t, func(t *testing.T, snapshot []byte) {
-		memory := pebblevfs.NewMem()
+		memory := newMemoryFS()
 		store := openDatabase(t, memory).NewStore(1)
 		for name, input := range map[string][]byte{"truncated": snapshot[:len(snapshot)-1], "extended": append(slices.Clip(snapshot), 0)} {
 			if store.StageSnapshot(1, 0, bytes.NewReader(input)) == nil {
@@ -168,7 +168,7 @@ func TestFailedStagingAndDeletionLeaveNoFiles(t *testing.T) {
 }
 
 func TestIngestedTableIsRepairedAfterItsDeletion(t *testing.T) {
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		require.NoError(t, store.Restore(bytes.NewReader(encodeSnapshotOfValues(t, stagedKeyCount, 8<<10))))
@@ -183,7 +183,7 @@ func TestIngestedTableIsRepairedAfterItsDeletion(t *testing.T) {
 }
 
 func TestLabelsAroundAnIngestionAreDurableWithoutAFlush(t *testing.T) {
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	database := openDatabase(t, memory)
 	store := database.NewStore(1)
 	require.NoError(t, store.StageSnapshot(1, 0, bytes.NewReader(encodeSnapshotOfValues(t, stagedKeyCount, 8<<10))),
@@ -228,7 +228,7 @@ func TestHostStreamsASnapshotThroughTheRestoreOfAnEmbeddingType(t *testing.T) {
 		defer cancel()
 		network, peers := memnet.New(), map[termraft.HostID]string{1: "127.0.0.1:1", 2: "127.0.0.1:2"}
 		startHost := func(id termraft.HostID) (*termraft.Host, *termraft.Group, *countingStore) {
-			store := &countingStore{Store: openDatabase(t, pebblevfs.NewMem()).NewStore(1)}
+			store := &countingStore{Store: openDatabase(t, newMemoryFS()).NewStore(1)}
 			listener, err := network.Listen(peers[id])
 			require.NoError(t, err)
 			host, err := termraft.Open(termraft.Config{

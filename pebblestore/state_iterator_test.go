@@ -55,7 +55,7 @@ func (d watchableDatabase) NewStateMachine(group termraft.GroupID) watchableStor
 }
 
 type watchableDisk struct {
-	fs     *pebblevfs.MemFS
+	fs     *memoryFS
 	hasLog bool
 }
 
@@ -79,7 +79,7 @@ func TestWatcherGetsNoEventOfARolledBackEntry(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := termrafttest.NewCluster(t, termrafttest.Config[watchableStore]{
 			NewDatabaseDisk: func() termrafttest.DatabaseDisk[watchableStore] {
-				return watchableDisk{fs: pebblevfs.NewCrashableMem()}
+				return watchableDisk{fs: newCrashableFS()}
 			},
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -104,7 +104,7 @@ func checkWatchOfADatabase(t *testing.T, hasLog bool) {
 	runInBubble(t, func(t *testing.T) {
 		cluster := termrafttest.NewCluster(t, termrafttest.Config[watchableStore]{
 			NewDatabaseDisk: func() termrafttest.DatabaseDisk[watchableStore] {
-				return watchableDisk{pebblevfs.NewCrashableMem(), hasLog}
+				return watchableDisk{newCrashableFS(), hasLog}
 			},
 		})
 		model := watchcheck.NewMachine()

@@ -31,7 +31,7 @@ func openDatabase(t *testing.T, fs pebblevfs.FS) *pebblestore.Database {
 }
 
 func TestCommandReadsTheChangesOfItsOwnBatch(t *testing.T) {
-	store := openDatabase(t, pebblevfs.NewMem()).NewStore(1)
+	store := openDatabase(t, newMemoryFS()).NewStore(1)
 	values := make([]any, 4)
 	entries := []termraft.Entry{{Index: 2, Data: []byte("a")}, {Index: 3}, {Index: 4, Data: []byte("b")}, {Index: 5}}
 	require.NoError(t, store.ApplyBatch(entries, values))
@@ -41,7 +41,7 @@ func TestCommandReadsTheChangesOfItsOwnBatch(t *testing.T) {
 }
 
 func TestDeletionEmptiesOnlyItsGroup(t *testing.T) {
-	database := openDatabase(t, pebblevfs.NewMem())
+	database := openDatabase(t, newMemoryFS())
 	for group := range termraft.GroupID(3) {
 		store := database.NewStore(group + 1)
 		store.Apply(termraft.Entry{Index: 2, Data: []byte("value")})
@@ -65,7 +65,7 @@ func TestDeletionEmptiesOnlyItsGroup(t *testing.T) {
 }
 
 func TestBlockCacheServesReadsBesideFullMemtables(t *testing.T) {
-	database := openDatabase(t, pebblevfs.NewMem())
+	database := openDatabase(t, newMemoryFS())
 	store := database.NewStore(1)
 	value := bytes.Repeat([]byte("x"), 64<<10)
 	for index := uint64(2); database.GetMetrics().Flush.Count < 4; index++ {
@@ -94,7 +94,7 @@ func TestWriteErrorEndsTheProcess(t *testing.T) {
 	}
 	if write := writes[*failedWrite]; write != nil {
 		var isFailing atomic.Bool
-		store := openDatabase(t, enableLog(errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		store := openDatabase(t, enableLog(errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileWrite && isFailing.CompareAndSwap(true, false) {
 				return errorfs.ErrInjected
 			}

@@ -156,7 +156,7 @@ func TestFailedRepairOfATableIsRetried(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
-				memory := pebblevfs.NewCrashableMem()
+				memory := newCrashableFS()
 				volume := newCopyFailingVolume(memory, test.writeErr)
 				runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
 				runSession(t, volume, func(database *pebblestore.Database) {
@@ -183,7 +183,7 @@ func TestFailedRepairOfATableIsRetried(t *testing.T) {
 }
 
 func TestReadRepairsADeletedTable(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	runSession(t, memory, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), 1, 10)
 		require.NoError(t, database.Flush())
@@ -196,7 +196,7 @@ func TestReadRepairsADeletedTable(t *testing.T) {
 
 func TestTableThatIsDeletedDuringItsFlushIsRepaired(t *testing.T) {
 	const commandCount = 20
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	var deletionCount atomic.Int32
 	volume := errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") && memory.Remove(operation.Path) == nil {
@@ -212,7 +212,7 @@ func TestTableThatIsDeletedDuringItsFlushIsRepaired(t *testing.T) {
 }
 
 func TestSyncStateFailsIfADeletedTableHasNoDescriptor(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	var hasFailed atomic.Bool
 	database, failures, err := openWithFailures(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, ".sst") && !hasFailed.Swap(true) {
@@ -306,7 +306,7 @@ func TestCompactedTablesDoNotCountAsDeleted(t *testing.T) {
 // tableCountingFS does not count those of copies, which are opened under their temporary names.
 func runWithRepairedTable(t *testing.T, check func(t *testing.T, countBefore, countAfter int64)) {
 	runInBubble(t, func(t *testing.T) {
-		memory := pebblevfs.NewCrashableMem()
+		memory := newCrashableFS()
 		volume := &tableCountingFS{FS: memory}
 		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
 		runSession(t, volume, func(database *pebblestore.Database) {
@@ -334,7 +334,7 @@ func TestRepairFreesADeletedTableThatPebbleHasRead(t *testing.T) {
 }
 
 func TestDeletedTableIsReadWhileItsCopyDoesNotFit(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	volume := newCopyFailingVolume(memory, syscall.ENOSPC)
 	runSession(t, configuredFS{volume, func(options *pebble.Options) { options.DisableTableStats = true }}, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), 3, 10)
@@ -358,7 +358,7 @@ var blocksLogger = flag.Bool("blocks-logger", false, "run as the subprocess whos
 func TestBlockedLoggerDelaysNeitherARepairNorTheExit(t *testing.T) {
 	if *blocksLogger {
 		slog.SetDefault(slog.New(blockedHandler{slog.NewTextHandler(io.Discard, nil)}))
-		memory := pebblevfs.NewMem()
+		memory := newMemoryFS()
 		database := openDatabase(t, memory)
 		appendValues(t, database.NewStore(1), 3, 10)
 		require.NoError(t, database.Flush())

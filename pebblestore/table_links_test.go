@@ -48,7 +48,7 @@ func TestKillDirectlyAfterTheDeletionOfAllTablesLosesNothing(t *testing.T) {
 }
 
 func TestDeletedTableIsRestoredOnAFullVolume(t *testing.T) {
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	volume := newCopyFailingVolume(memory, syscall.ENOSPC)
 	runSession(t, volume, func(database *pebblestore.Database) {
 		appendValues(t, database.NewStore(1), 3, 2000)
@@ -63,7 +63,7 @@ func TestDeletedTableIsRestoredOnAFullVolume(t *testing.T) {
 
 func TestObsoleteTablesLoseTheirLinks(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		memory := pebblevfs.NewMem()
+		memory := newMemoryFS()
 		runSession(t, enableCompactions(memory, new(atomic.Int64)), func(database *pebblestore.Database) {
 			writeSharedBlobFile(t, database, sharedValueBytes)
 			database.NewStore(2).NewGroupConfig().OnDeleted()
@@ -78,7 +78,7 @@ func TestObsoleteTablesLoseTheirLinks(t *testing.T) {
 
 func TestTablesOfADamagedOrLostManifestRecordAreKept(t *testing.T) {
 	for _, damage := range []string{"none", "inverted", "lost"} {
-		memory, isDamaged := pebblevfs.NewCrashableMem(), damage != "none"
+		memory, isDamaged := newCrashableFS(), damage != "none"
 		var manifestPath string
 		var earlierManifest []byte
 		for range 2 {

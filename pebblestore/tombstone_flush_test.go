@@ -30,7 +30,7 @@ func (fs compactionBlockingFS) Create(name string, category pebblevfs.DiskWriteC
 
 func TestFlushesForTombstonesStallNoOtherGroupDuringALongCompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := compactionBlockingFS{pebblevfs.NewMem(), make(chan struct{})}
+		fs := compactionBlockingFS{newMemoryFS(), make(chan struct{})}
 		var stallCount atomic.Int64
 		database, err := pebblestore.Open("database", pebblestore.Options{
 			Apply: func(batch *pebblestore.Batch, _ termraft.Entry) (any, error) {
@@ -56,7 +56,7 @@ func TestFlushesForTombstonesStallNoOtherGroupDuringALongCompaction(t *testing.T
 
 func TestWaitForCompactionsEndsWithAFlushThatAnotherGroupHasCaused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := compactionBlockingFS{pebblevfs.NewMem(), make(chan struct{})}
+		fs := compactionBlockingFS{newMemoryFS(), make(chan struct{})}
 		var deletionCount atomic.Int64
 		const firstOtherIndex = 1 << 20
 		database, err := pebblestore.Open("database", pebblestore.Options{

@@ -36,7 +36,7 @@ func expectStoredIndex(t *testing.T, memory pebblevfs.FS, expected uint64) {
 
 func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
 	const roundCount, commandCount = 6, 3
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	runSession(t, enableLog(memory), func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		for range roundCount {
@@ -54,7 +54,7 @@ func TestSyncedStateSurvivesTheDeletionOfLogFiles(t *testing.T) {
 
 func TestDeletionOfAReusableLogIsNoFailure(t *testing.T) {
 	const roundCount = 6 // Pebble reuses a log after two rounds
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	database, err := pebblestore.Open("database", pebblestore.Options{
 		Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
 		Configure: func(options *pebble.Options) {
@@ -73,7 +73,7 @@ func TestDeletionOfAReusableLogIsNoFailure(t *testing.T) {
 }
 
 func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	database, failures, err := openWithFailures(memory, "database")
 	require.NoError(t, err)
 	removeDatabaseFiles(t, memory, "MANIFEST-")
@@ -85,7 +85,7 @@ func TestSyncStateFailsAfterTheDeletionOfTheManifest(t *testing.T) {
 }
 
 func TestSyncStateDetectsTheDeletionOfATable(t *testing.T) {
-	memory := pebblevfs.NewCrashableMem()
+	memory := newCrashableFS()
 	runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 3, 10) })
 	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
@@ -100,7 +100,7 @@ func TestSyncStateDetectsTheDeletionOfATable(t *testing.T) {
 }
 
 func TestArchivedFilesDoNotCountAsDeleted(t *testing.T) {
-	memory := pebblevfs.NewMem()
+	memory := newMemoryFS()
 	database, err := pebblestore.Open("database", pebblestore.Options{
 		Apply: applyQueueCommand, OnFailure: func(err error) { t.Errorf("OnFailure was called with %v", err) },
 		Configure: func(options *pebble.Options) {

@@ -29,7 +29,7 @@ type limitedVolume struct {
 func newLimitedVolume() *limitedVolume {
 	v := &limitedVolume{}
 	var preallocatedPath atomic.Value
-	v.FS = errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	v.FS = errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch {
 		case operation.Kind == errorfs.OpFilePreallocate && !strings.HasSuffix(operation.Path, ".log"):
 			preallocatedPath.Store(operation.Path)
@@ -118,7 +118,7 @@ func TestFailedLogCreationEndsTheProcess(t *testing.T) {
 		return
 	}
 	var isFailing atomic.Bool
-	store := openDatabase(t, enableLog(errorfs.Wrap(pebblevfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	store := openDatabase(t, enableLog(errorfs.Wrap(newMemoryFS(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && isFailing.Load() {
 			return errorfs.ErrInjected
 		}
@@ -167,7 +167,7 @@ func (v *smallVolume) GetDiskUsage(string) (pebblevfs.DiskUsage, error) {
 }
 
 func TestReserveLeavesHalfOfTheUnusedSpace(t *testing.T) {
-	volume := &smallVolume{FS: pebblevfs.NewMem()}
+	volume := &smallVolume{FS: newMemoryFS()}
 	for _, step := range []struct{ unusedMiB, expectedFreeMiB uint64 }{{72, 36}, {72, 36}, {200, 132}} {
 		volume.unusedBytes = step.unusedMiB << 20
 		database, err := pebblestore.Open("database", pebblestore.Options{

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
@@ -137,7 +135,7 @@ func TestStateThatFitsTheCacheIsNeverReadFromPebble(t *testing.T) {
 }
 
 func TestLabelAndRestoreFollowTheBufferedBatches(t *testing.T) {
-	memory, snapshot := pebblevfs.NewCrashableMem(), encodeSnapshotOfValues(t, 100, 8<<10)
+	memory, snapshot := newCrashableFS(), encodeSnapshotOfValues(t, 100, 8<<10)
 	runSession(t, memory, func(database *pebblestore.Database) {
 		store := database.NewStore(1)
 		appendValues(t, store, 200, 10)
@@ -151,7 +149,7 @@ func TestLabelAndRestoreFollowTheBufferedBatches(t *testing.T) {
 
 func TestRestoreCachesItsLargeValuesOnlyOnceItIsCommitted(t *testing.T) {
 	const keyCount, valueBytes = 100, 8 << 10
-	database, key := openDatabase(t, pebblevfs.NewMem()), []byte("000000010")
+	database, key := openDatabase(t, newMemoryFS()), []byte("000000010")
 	store := database.NewStore(1)
 	appendValues(t, store, keyCount, 10)
 	require.NoError(t, store.StageSnapshot(1, 0, bytes.NewReader(encodeSnapshotOfValues(t, keyCount, valueBytes))))
