@@ -27,7 +27,7 @@ func (d *Database) checkBlobSpace(category pebblevfs.DiskWriteCategory, byteCoun
 		usableBytes += max(d.reserve.measureHeldBytes(), reserveFileBytes) - reserveFileBytes
 	}
 	if requiredBytes := uint64(byteCount + 2*pebbleBufferBytes); usableBytes < requiredBytes {
-		time.Sleep(failedWriteDelay)
+		time.Sleep(failureDelay)
 		return fmt.Errorf("a blob file needs %d bytes, and the volume has %d: %w", requiredBytes, usableBytes, syscall.ENOSPC)
 	}
 	return nil

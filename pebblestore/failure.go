@@ -2,6 +2,8 @@ package pebblestore
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -16,8 +18,8 @@ import (
 const (
 	compactionCategory, restoreCategory = "pebble-compaction", "pebblestore-restore"
 	flushCategory                       = "pebble-memtable-flush"
-	// failedWriteDelay paces Pebble, which repeats a failed flush at once.
-	failedWriteDelay = 100 * time.Millisecond
+	// failureDelay paces Pebble, which repeats a failed flush, compaction or scan of its tables' statistics at once.
+	failureDelay = 100 * time.Millisecond
 )
 
 // failureFS fails the database at the first error of Pebble's own log, before Pebble sees it. Pebble would end some of
@@ -32,10 +34,46 @@ type failureFS struct {
 // Open implements pebblevfs.FS.
 func (fs failureFS) Open(name string, options ...pebblevfs.OpenOption) (pebblevfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
-	if err != nil || !isTableFile(name) || isBlobFile(name) {
+	if !isTableFile(name) {
 		return file, err
+	} else if err != nil {
+		return nil, fs.database.delayReadError(err)
+	}
+	if file = (pacedReader{File: file, database: fs.database}); isBlobFile(name) {
+		return file, nil
 	}
 	return tableReader{File: file, path: name, options: fs.readerOptions}, nil
+}
+
+// errUnreadableTable tells the errors of a compaction's inputs from those of its outputs.
+var errUnreadableTable = errors.New("read a table or a blob file")
+
+// delayReadError returns err at once during Open, which repeats no read, and may meet many damaged files. An error
+// of a sharedDescriptor passes it twice.
+func (d *Database) delayReadError(err error) error {
+	if err == nil || !d.isOpen.Load() || errors.Is(err, io.EOF) || errors.Is(err, errUnreadableTable) {
+		return err
+	}
+	time.Sleep(failureDelay)
+	return fmt.Errorf("%w: %w", errUnreadableTable, err)
+}
+
+// pacedReader delays the errors of a table or a blob file.
+type pacedReader struct {
+	pebblevfs.File
+	database *Database
+}
+
+// ReadAt implements io.ReaderAt.
+func (r pacedReader) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := r.File.ReadAt(data, offset)
+	return count, r.database.delayReadError(err)
+}
+
+// Stat implements pebblevfs.File.
+func (r pacedReader) Stat() (pebblevfs.FileInfo, error) {
+	info, err := r.File.Stat()
+	return info, r.database.delayReadError(err)
 }
 
 // Create implements pebblevfs.FS.
@@ -118,7 +156,7 @@ func (f watchedFile) checkResult(err error) error {
 	case err != nil && f.isLog:
 		return f.database.recordFailure(err)
 	case err != nil:
-		time.Sleep(failedWriteDelay)
+		time.Sleep(failureDelay)
 	}
 	return err
 }
@@ -158,7 +196,13 @@ func (d *Database) watchEvents(listener pebble.EventListener) *pebble.EventListe
 		handleCorruption(info) // the default one fails the database too
 		_ = d.recordFailure(info.Details)
 	}
-	listener.BackgroundError = func(err error) { handleError(d.checkReadError(err)) }
+	listener.BackgroundError = func(err error) {
+		if d.failure.Load() != nil {
+			time.Sleep(failureDelay) // until the process ends, since Pebble finds damage only after a successful read
+			return
+		}
+		handleError(d.checkReadError(err))
+	}
 	return &listener
 }
 

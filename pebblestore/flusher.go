@@ -27,8 +27,8 @@ const (
 	urgentPieceBytes  = 4 << 20
 	// minRestorePieceBytes is a piece of which two fill half of 250 MiB/s although each sync takes 8 ms.
 	minRestorePieceBytes = 512 << 10
-	// maxFailedFlushes lets a flush be repeated for 20 s while a caller waits for it.
-	maxFailedFlushes = 200
+	// maxFailedJobs lets a flush or a compaction be repeated for about 20 s while a caller waits.
+	maxFailedJobs = 200
 	// scarceSpaceDivisor says below which fraction of the volume its free space is scarce.
 	scarceSpaceDivisor = 10
 )
@@ -51,9 +51,9 @@ type flusher struct {
 	tombstoneCount atomic.Int64
 	lastFlushTime  atomic.Pointer[time.Time]
 
-	// blockedCount counts the callers that wait for a flush, with all stalled writes as one.
-	blockedCount, failedFlushCount atomic.Int32
-	isSpaceScarce                  atomic.Bool
+	// blockedCount counts the callers that wait for a flush or a compaction, with all stalled writes as one.
+	blockedCount, failedFlushCount, failedCompactionCount atomic.Int32
+	isSpaceScarce                                         atomic.Bool
 
 	// ctx ends with the database's failure or with Close.
 	ctx    context.Context //nolint:containedctx // it is the lifetime of the flusher
@@ -103,6 +103,8 @@ func (f *flusher) waitForFlush(position uint64) error {
 // During a long compaction, those would make Pebble stop the writes of all groups.
 func (f *flusher) waitForCompactions(position uint64) error {
 	d := f.database
+	f.blockedCount.Add(1)
+	defer f.blockedCount.Add(-1)
 	for f.estimateFlushedPosition() < position && !d.settings.DisableAutomaticCompactions {
 		var sublevelCount int32
 		if err := d.runWrite(func() error { sublevelCount = f.measureSublevels(); return nil }); err != nil {
@@ -257,6 +259,10 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 		original.FlushEnd(info)
 		f.handleFlushEnd(info.Output, info.Err)
 	}
+	listener.CompactionEnd = func(info pebble.CompactionInfo) {
+		original.CompactionEnd(info)
+		f.handleCompactionEnd(info.Err)
+	}
 	listener.WriteStallBegin = func(info pebble.WriteStallBeginInfo) {
 		original.WriteStallBegin(info)
 		f.blockedCount.Add(1)
@@ -279,7 +285,21 @@ func (f *flusher) handleFlushEnd(tables []pebble.TableInfo, err error) {
 		f.failedFlushCount.Store(0)
 	case !d.isOpen.Load() && errors.As(err, new(syscall.Errno)): // Open waits for the flush of a log
 		_ = d.recordFailure(fmt.Errorf("flush during Open: %w", err))
-	case f.blockedCount.Load() > 0 && f.failedFlushCount.Add(1) >= maxFailedFlushes:
-		_ = d.recordFailure(fmt.Errorf("%d consecutive flushes have failed: %w", maxFailedFlushes, err))
+	case f.blockedCount.Load() > 0 && f.failedFlushCount.Add(1) >= maxFailedJobs:
+		_ = d.recordFailure(fmt.Errorf("%d consecutive flushes have failed: %w", maxFailedJobs, err))
+	}
+}
+
+// handleCompactionEnd lets writes wait for space, since a restart would not free any.
+func (f *flusher) handleCompactionEnd(err error) {
+	switch d := f.database; {
+	case err == nil:
+		f.failedCompactionCount.Store(0)
+	case errors.Is(err, pebble.ErrCancelledCompaction) || isVolumeFull(err):
+	case f.blockedCount.Load() > 0 && f.failedCompactionCount.Add(1) == maxFailedJobs:
+		if errors.Is(err, errUnreadableTable) && isDamage(err) { // otherwise every run would end here
+			d.markDamaged()
+		}
+		_ = d.recordFailure(fmt.Errorf("%d consecutive compactions have failed: %w", maxFailedJobs, err))
 	}
 }

@@ -3,8 +3,10 @@ package pebblestore
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math/bits"
 	"slices"
 
@@ -23,7 +25,7 @@ const (
 )
 
 // tableReader reports a large damaged block before Pebble sees it. Pebble would first search for a flipped bit, with up
-// to 327,680 checksums of the whole block.
+// to 327,680 checksums of the whole block. It also reports a truncated table as damaged, which Pebble does only in Open.
 type tableReader struct {
 	pebblevfs.File
 	path    string
@@ -33,6 +35,9 @@ type tableReader struct {
 // ReadAt implements io.ReaderAt.
 func (r tableReader) ReadAt(data []byte, offset int64) (int, error) {
 	count, err := r.File.ReadAt(data, offset)
+	if errors.Is(err, io.EOF) && count < len(data) {
+		return 0, fmt.Errorf("%q ends before the %d bytes at offset %d: %w", r.path, len(data), offset, pebble.ErrCorruption)
+	}
 	if err != nil || count < largeBlockBytes || hasValidChecksum(data) ||
 		!r.hasBlock(block.Handle{Offset: uint64(offset), Length: uint64(count - block.TrailerLen)}) {
 		return count, err
