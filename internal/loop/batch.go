@@ -84,7 +84,9 @@ func (r *replica) adoptBypassed() {
 func (l *Loop) observeBypassed(r *replica) {
 	if r.isIdle {
 		l.observeApplied(r)
-		r.isIdle = r.raft.GetApplied() == r.applier.dispatched
+		if r.raft.GetApplied() != r.applier.dispatched {
+			l.requestHousekeeping(r)
+		}
 	}
 }
 

@@ -144,7 +144,9 @@ func (l *Loop) handleMessage(from *raft.Link) {
 			r.calls.HandleForwardRejection(m)
 		})
 	case wire.KindRetentionNotice, wire.KindStateHash:
-		l.handleStateMessage(r, from)
+		if !l.handleStateMessage(r, from) {
+			return
+		}
 	case wire.KindChunkRequest, wire.KindChunk, wire.KindStreamRequest, wire.KindStreamDescription, wire.KindFetchNotice:
 		l.handleTransferMessage(r, from)
 	case wire.KindHeartbeat:

@@ -17,29 +17,34 @@ const (
 // housekeeping spreads the replicas' periodic work over the steps in the first three quarters of a tick. Done at once, it
 // would stall a host with thousands of groups for milliseconds.
 type housekeeping struct {
-	waiting    fifo.Queue[*replica]
+	waiting    fifo.Queue[housekeepingItem]
 	totalCount int
 	startedAt  time.Duration
 	tickCount  uint64
 }
 
-func (h *housekeeping) push(r *replica) {
-	h.waiting.Push(r)
+// housekeepingItem is a queued replica. isDue says that it gets its housekeeping even if it is idle.
+type housekeepingItem struct {
+	replica *replica
+	isDue   bool
+}
+
+func (h *housekeeping) push(r *replica, isDue bool) {
+	h.waiting.Push(housekeepingItem{replica: r, isDue: isDue})
 	h.totalCount++
 }
 
-// queueHousekeeping queues r, unless it is idle and not due.
-func (l *Loop) queueHousekeeping(r *replica) {
+// queueHousekeeping queues r, unless it is idle, has no traffic and is not due. It reports whether it did.
+func (l *Loop) queueHousekeeping(r *replica) bool {
 	h := &l.housekeeping
 	// An idle replica gets here once per round, so exactly once in any TicksPerRound consecutive ticks.
 	roundIntervals := l.environment.TicksPerRound * l.timers.intervalCount
 	isDue := (h.tickCount+uint64(r.id))%idleTickInterval < uint64(roundIntervals)
-	if !r.isIdle || isDue {
-		h.push(r)
-	} else if r.raft.IsLeader() || l.timers.intervalCount > 1 {
-		// On an idle host, the next housekeeping may come more than an election timeout after the published contact.
-		l.publishProgress(r)
+	isNeeded := !r.isIdle || r.hasTraffic || isDue
+	if isNeeded {
+		h.push(r, isDue)
 	}
+	return isNeeded
 }
 
 // restartHousekeeping completes the previous tick's work and begins the next.
@@ -82,8 +87,8 @@ func (l *Loop) runHousekeeping() {
 
 func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
-	for _, r := range waiting.GetItems()[:count] {
-		if r.group != nil {
+	for _, item := range waiting.GetItems()[:count] {
+		if r := item.replica; r.group != nil && (item.isDue || !r.isIdle || !l.finishTraffic(r)) {
 			l.maintainReplica(r)
 		}
 	}
@@ -111,29 +116,35 @@ func (l *Loop) maintainReplica(r *replica) {
 	l.publishView(r, true)
 	r.raft.Shrink()
 	r.calls.Shrink()
-	r.isIdle = l.hasNothingInProgress(r)
+	r.isIdle, r.hasTraffic = l.hasNothingInProgress(r), r.hasDeferredCommands()
 	if !r.isIdle && !r.raft.IsDormant() {
 		l.markDirty(r)
 	} else if r.isAsleep && !l.canSleep(r) {
 		l.wakeReplica(r)
 	}
+	r.reviewOmittedTicks()
 }
 
-// hasNothingInProgress reports whether only a message, a call or a completion can give r work. Each of those marks it
-// dirty, which ends its idleness.
+// hasNothingInProgress reports whether only a message, a call or a completion can give r work. Each of those ends its
+// idleness, or counts as traffic.
 func (l *Loop) hasNothingInProgress(r *replica) bool {
 	last := r.raft.GetLastIndex()
 	isLeaderless := r.raft.GetLeader() == 0 && l.hasManyGroups()
 	if isLeaderless {
 		last = r.raft.GetCommit() // only a leader can decide on the later entries
 	}
-	if r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != last || r.raft.GetFirstInMemory() <= last && !isLeaderless {
+	if r.hasWorkUpTo(last) || r.raft.GetFirstInMemory() <= last && !isLeaderless {
 		return false
 	}
 	isHealthy := !r.raft.HasApplyFault() && (r.raft.GetLeader() != 0 || isLeaderless) && !r.raft.HasUnpromotedMember() &&
 		l.disk.err == nil
 	return (isHealthy || r.raft.IsDormant()) && !r.stored.hasNewBase && !r.snapshots.hasWork(l.environment.Now) &&
 		!l.receiver.IsReceiving(r.id)
+}
+
+// hasWorkUpTo reports whether r has a flush due, a call, or an unapplied entry up to index.
+func (r *replica) hasWorkUpTo(index uint64) bool {
+	return r.isDirty || r.calls.CountRequests() > 0 || r.raft.GetApplied() != index
 }
 
 // endIdleness makes the next tick run the housekeeping of every replica, which publishes a change of the host's state.

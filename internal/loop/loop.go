@@ -9,7 +9,7 @@
 //
 // Periodic work has three levels. A tick (timer.go) comes every heartbeat interval, or every third on an idle host
 // (idle.go). A round is the one to three ticks in which every replica sends its heartbeats. Housekeeping
-// (housekeeping.go) serves a busy replica after every tick, and an idle one less often.
+// (housekeeping.go) serves a replica with work in progress after every tick, and any other less often (traffic.go).
 package loop
 
 import (
@@ -263,7 +263,7 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	}
 	for _, group := range input.Applied {
 		if r := l.findRunning(group); r != nil {
-			l.markDirty(r)
+			l.markDirtyByTraffic(r)
 		}
 	}
 	for i := range input.Frames {
@@ -345,9 +345,13 @@ func (l *Loop) addLogRecord(record LogRecord) {
 }
 
 func (l *Loop) markDirty(r *replica) {
+	l.requestHousekeeping(r)
+	l.queueFlush(r)
+}
+
+func (l *Loop) queueFlush(r *replica) {
 	if !r.isDirty {
 		r.isDirty = true
-		l.requestHousekeeping(r)
 		l.dirty = append(l.dirty, r)
 	}
 }
@@ -357,7 +361,7 @@ func (l *Loop) flushReplicas() {
 	e := &l.environment
 	for i := 0; i < len(l.dirty) || len(e.FlushDue) > 0; i++ {
 		for _, id := range e.FlushDue {
-			l.markDirty(l.findReplica(id))
+			l.markDirtyByTraffic(l.findReplica(id))
 		}
 		e.FlushDue = e.FlushDue[:0]
 		if i < len(l.dirty) {

@@ -21,8 +21,11 @@ type replica struct {
 
 	// These flags say that the replica is in the corresponding list of the Loop.
 	isDirty, isProposing, isWriteQueued, isNoticeQueued bool
-	// isIdle says that the last housekeeping found nothing in progress, and that nothing has happened since.
-	isIdle bool
+	// isIdle says that the last housekeeping found nothing in progress, and that only traffic has followed. hasTraffic
+	// says that it has: commands and reads on the fast path. See traffic.go.
+	isIdle, hasTraffic bool
+	// omittedTickCount is the number of further ticks at which the replica needs no Tick.
+	omittedTickCount uint8
 	// isAsleep says that the replica runs, and gets no Tick. isListedAsAwake says that it is in Loop.awake.
 	isAsleep, isListedAsAwake bool
 	// mayHaveSlot is false only if windows has no slot.

@@ -88,7 +88,9 @@ func (l *Loop) queryRetention(r *replica) {
 	}
 }
 
-func (l *Loop) handleRetentionNotice(r *replica, from *raft.Link, m wire.RetentionNotice) {
+// handleRetentionNotice reports whether r needs its housekeeping. The members' progress matters only to a due compaction,
+// and a replica with one is not idle.
+func (l *Loop) handleRetentionNotice(r *replica, from *raft.Link, m wire.RetentionNotice) bool {
 	facts := &r.machine.retention
 	switch {
 	case m.Index == wire.ReaderNoticeIndex:
@@ -105,5 +107,7 @@ func (l *Loop) handleRetentionNotice(r *replica, from *raft.Link, m wire.Retenti
 	default:
 		facts.recordProgress(m)
 		r.raft.SetReplicatedIndex(m.Index)
+		return false
 	}
+	return true
 }

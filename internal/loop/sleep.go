@@ -45,7 +45,7 @@ func (l *Loop) wakeForTick(r *replica) {
 
 // requestHousekeeping ends the idleness of r.
 func (l *Loop) requestHousekeeping(r *replica) {
-	r.isIdle = false
+	r.isIdle, r.omittedTickCount = false, 0
 	l.wakeReplica(r)
 }
 
@@ -88,7 +88,7 @@ func (l *Loop) IsAsleep(id wire.GroupID) bool {
 func (l *Loop) canSleep(r *replica) bool {
 	// The holder of a slot stays awake for its work, and a sleeper that waits for one has its work deferred.
 	canDefer := l.hasManyGroups() && (!r.raft.IsLeader() || !r.hasSlot(rejoinWindow) && !r.hasSlot(handoverWindow))
-	return r.isIdle && r.raft.CanSleep(canDefer) &&
+	return r.isIdle && !r.hasTraffic && r.raft.CanSleep(canDefer) &&
 		(r.machine.detector == nil || !r.machine.detector.HasCheckInProgress() || !r.raft.HasTrustedLeader())
 }
 
@@ -119,7 +119,7 @@ func (l *Loop) sweepSleepers() {
 	for ; s.sweepCredit >= idleTickInterval && len(l.running) > 0; s.sweepCredit -= idleTickInterval {
 		s.sweepIndex = (s.sweepIndex + 1) % len(l.running)
 		if r := l.running[s.sweepIndex]; r.isAsleep {
-			l.housekeeping.push(r)
+			l.housekeeping.push(r, true)
 		}
 	}
 }

@@ -48,13 +48,14 @@ func (l *Loop) maintainStateMachine(r *replica) {
 	}
 }
 
-// handleStateMessage processes the RetentionNotice or the StateHash in l.decoder.
-func (l *Loop) handleStateMessage(r *replica, from *raft.Link) {
+// handleStateMessage processes the RetentionNotice or the StateHash in l.decoder. It reports whether r needs its housekeeping.
+func (l *Loop) handleStateMessage(r *replica, from *raft.Link) (hasWork bool) {
 	if l.envelope.Kind == wire.KindStateHash {
 		wire.Dispatch(&l.decoder, wire.DecodeStateHash, func(m wire.StateHash) { l.recordHash(r, from.Host, m) })
-		return
+		return true
 	}
-	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) { l.handleRetentionNotice(r, from, m) })
+	wire.Dispatch(&l.decoder, wire.DecodeRetentionNotice, func(m wire.RetentionNotice) { hasWork = l.handleRetentionNotice(r, from, m) })
+	return hasWork
 }
 
 func sendToMembers[B wire.Body](r *replica, body B) {

@@ -40,9 +40,12 @@ func (l *Loop) handleSubmission(submission Submission) {
 	case !r.calls.EnforceFence(call):
 		return
 	}
-	if needsFlush {
+	switch {
+	case call.Kind == request.KindRead:
+		l.markDirtyByTraffic(r)
+	case needsFlush:
 		l.markDirty(r)
-	} else if !r.isProposing {
+	case !r.isProposing:
 		r.isProposing = true
 		l.proposing = append(l.proposing, r)
 	}
@@ -69,12 +72,6 @@ func (l *Loop) dispatchCommands() {
 		}
 	}
 	l.proposing = l.proposing[:0]
-}
-
-// markActive notes work of r that needs no flush.
-func (l *Loop) markActive(r *replica) {
-	l.requestHousekeeping(r)
-	l.timers.hasWork = true
 }
 
 // trackCalls makes the flushes of r pass through its tracker.

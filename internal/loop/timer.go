@@ -152,7 +152,11 @@ func (l *Loop) tick() {
 // tickReplica is the part of a tick for r. It reports whether r stays awake.
 func (l *Loop) tickReplica(r *replica) bool {
 	e := &l.environment
-	isDue := (uint64(r.group.RunningIndex)+l.housekeeping.tickCount)%uint64(e.TicksPerRound) == 0
+	if l.omitTick(r) {
+		l.queueHousekeeping(r)
+		return true
+	}
+	isDue := l.getTickPhase(r, e.TicksPerRound) == 0
 	if isDue = isDue || r.mayHaveSlot && r.raft.IsLeader(); isDue { // a rejoin takes several Ticks
 		needsFlush := r.raft.Tick()
 		l.releaseFinishedSlots(r)
@@ -163,11 +167,20 @@ func (l *Loop) tickReplica(r *replica) bool {
 			l.markDirty(r)
 		} else {
 			l.watchElection(r)
+			l.planOmittedTicks(r)
 		}
 	}
 	// Only the deadlines of calls need every tick. After a restart, the others would leave the loop no time.
 	if isDue || r.hasCalls && e.Now-r.callsSince >= minExpiringCallAge.ToDuration(e.ElectionTimeout) && !r.applier.isWaiting {
-		l.queueHousekeeping(r)
+		// On an idle host, the next housekeeping may come more than an election timeout after the published contact.
+		if !l.queueHousekeeping(r) && (r.raft.IsLeader() || l.timers.intervalCount > 1) {
+			l.publishProgress(r)
+		}
 	}
 	return true
+}
+
+// getTickPhase returns the position of the current tick in a cycle of tickCount ticks. It spreads the replicas evenly.
+func (l *Loop) getTickPhase(r *replica, tickCount int) int {
+	return int((uint64(r.group.RunningIndex) + l.housekeeping.tickCount) % uint64(tickCount))
 }

@@ -16,6 +16,11 @@ var livenessDefects = []defect{
 	{"read index counts as committed", "raft/read_query.go", "r.followReadCommit(result.Commit)", "r.followReadCommit(result.Index)"},
 	{"read waits for an index that the next leader lacks", "proposal/read.go", "waiter.index = commit", ""},
 	{"repeated read avoids the leader's round", "proposal/read.go", "case isRepeated:", "case isRepeated && false:"},
+	// Traffic.
+	{"traffic ends the idleness", "loop/traffic.go", "if r.isAsleep {", "if true {"},
+	{"finished traffic is not published", "loop/traffic.go", "r.publishCommit()", ""},
+	{"overdue record waits for omitted ticks", "loop/traffic.go", " || r.hasTraffic && r.raft.HasOverdueRecord()", ""},
+
 	// Sleep.
 	{"leader withdraws nothing", "raft/announcement.go", "\tif f.hasAnnouncement {", "if false {"},
 	{"follower withdraws nothing", "raft/announcement.go", "r.environment.withdrawAnnouncement(a.link, r.group, a.term)", ""},

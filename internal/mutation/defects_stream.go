@@ -111,7 +111,7 @@ var streamDefects = []defect{
 	{"waiting entries are dropped", "raft/leader_path.go", "r.log.append(&waiting[i])", "_ = i"},
 	{"fast path ignores the group's window", "raft/leader_path.go", "l.path.unchargedBytes += size", ""},
 	{"batch keeps the window of a silent link", "raft/stream_commit.go", "e.releaseWindow(&link.window, b.windowBytes)", "_ = link"},
-	{"lost batch stays on the fast path", "raft/leader.go", "r.hasOverdueRecord() {", "false {"},
+	{"lost batch stays on the fast path", "raft/leader.go", "r.HasOverdueRecord() {", "false {"},
 	{"followers change on the fast path", "raft/leader.go", "r.leaveFastPath() // its state refers to the current followers", ""},
 	{"every tick ends a busy leader's fast path", "raft/leader_path.go", ">= e.GetHeartbeatInterval()/2", ">= 0"},
 	{"record bypasses an earlier record", "raft/fast_path.go", "next := hot.oldest; !committed", "next := committed; !committed"},

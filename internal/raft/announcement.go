@@ -175,11 +175,14 @@ func (r *Replica) findFollowerOn(link *Link) *follower {
 	return r.leadership.findFollower(link.Host)
 }
 
-// isUpToDate reports whether f supports the leader, and has reported that it has stored and applied every entry.
-func (r *Replica) isUpToDate(f *follower) bool {
+// isUpToDate is hasStoredLog for a follower that has also applied every entry.
+func (r *Replica) isUpToDate(f *follower) bool { return f.applied == r.log.last && r.hasStoredLog(f) }
+
+// hasStoredLog reports whether f supports the leader, and has reported that it has stored every entry.
+func (r *Replica) hasStoredLog(f *follower) bool {
 	// Only a response says whether an ineligible host can store a membership.
 	isStorageKnown := f.link.Priority != wire.PriorityIneligible || f.canStoreWhileIneligible
-	return f.isSupporting() && f.match == r.log.last && f.applied == r.log.last && f.mode == modeReplicate &&
+	return f.isSupporting() && f.match == r.log.last && f.mode == modeReplicate &&
 		len(f.inflight) == 0 && !f.isDamaged && !f.link.Suspected && isStorageKnown
 }
 
@@ -194,16 +197,36 @@ func (r *Replica) CanSleep(canDefer bool) bool {
 		return false
 	}
 	if l == nil {
-		return r.announcement.supporter != 0 && r.canSupport() && r.campaign == nil && r.timer.awaited == nil
+		return r.isSettledSupporter()
 	}
 	isAwaited := func(f *follower) bool {
 		isSilent := f.mode != modeReplicate && (f.link.IsAbsent || canDefer && !r.isResponsive(f))
 		return f.isRemoved() || !isSilent && !r.isUpToDate(f)
 	}
-	canLead := e.Priority > wire.PrioritySlow && r.GetEligibility().Level == policy.LevelEligible ||
-		canDefer && e.Priority <= wire.PrioritySlow && !r.isReportedIneligible()
+	canLead := r.isFitToLead() || canDefer && e.Priority <= wire.PrioritySlow && !r.isReportedIneligible()
 	return e.IsProtocol6Finalized && canLead && !r.needsAllHeartbeats() && !slices.ContainsFunc(l.followers, isAwaited) &&
 		r.HasSupportedQuorum()
+}
+
+func (r *Replica) isSettledSupporter() bool {
+	return r.announcement.supporter != 0 && r.canSupport() && r.campaign == nil && r.timer.awaited == nil
+}
+
+func (r *Replica) isFitToLead() bool {
+	return r.environment.Priority > wire.PrioritySlow && r.GetEligibility().Level == policy.LevelEligible
+}
+
+// CanOmitTicks reports whether a Tick would only report progress, until HasOverdueRecord or an event that would wake a sleeping
+// replica. Unlike CanSleep, it can hold while commands and reads pass on the fast path.
+func (r *Replica) CanOmitTicks() bool {
+	if !r.isOnFastPath || !r.isSteady() {
+		return false
+	}
+	if r.leadership == nil {
+		return r.isSettledSupporter()
+	}
+	isAwaited := func(f *follower) bool { return f.isRemoved() || !f.canApply || f.behind || !r.hasStoredLog(f) }
+	return r.isFitToLead() && !r.needsAllHeartbeats() && !slices.ContainsFunc(r.leadership.followers, isAwaited)
 }
 
 // HasSupportedQuorum reports whether the leader and its supporters are a quorum.

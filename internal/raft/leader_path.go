@@ -89,8 +89,8 @@ func (r *Replica) canLeaderStayOnFastPath() bool {
 		!r.isSnapshotTooLarge
 }
 
-// hasOverdueRecord reports whether a deferred record is half a heartbeat interval old. A busy group has younger ones at every tick.
-func (r *Replica) hasOverdueRecord() bool {
+// HasOverdueRecord reports whether a deferred record is half a heartbeat interval old. A busy group has younger ones at every tick.
+func (r *Replica) HasOverdueRecord() bool {
 	if !r.isOnFastPath {
 		return false
 	}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+)
+
+// runTraffic commits an entry and finishes a read after each of tickCount ticks of host 1.
+func (s *script) runTraffic(tickCount int) {
+	for range tickCount {
+		s.waitForHeartbeats()
+		s.commitEntries(1, 1)
+		s.waitForSuccess(s.submitRead(2))
+	}
+}
+
+func TestGroupWithFinishedTrafficOmitsHeartbeats(t *testing.T) {
+	const tickCount = 30
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.runTraffic(10)
+		heartbeatCount := 0
+		defer s.observeMessages(func(m message) {
+			if m.Group == s.group.id && m.Kind == wire.KindHeartbeat && m.receiver == 3 {
+				heartbeatCount++
+			}
+		}).stop()
+		s.runTraffic(tickCount)
+		s.require(heartbeatCount >= tickCount/4 && heartbeatCount <= tickCount/2,
+			"%d heartbeats in %d ticks, expected one in three", heartbeatCount, tickCount)
+	})
+}
+
+func TestFinishedTrafficIsPublishedAfterTheNextTick(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		for range 20 {
+			s.runTraffic(1)
+			index, handle := s.getStreamedIndex(1), s.getReplica(1).handle
+			s.waitUntil(electionTimeout/5, "the published commit index and progress", func() bool {
+				return handle.CommitIndex.Load() == index && handle.GetView().Progress[2].MatchIndex.Load() == index
+			})
+		}
+	})
+}
+
+// The variants differ in the number of ticks that the leader is about to omit.
+func TestOmittedTicksDoNotDelayTheRepairOfALostBatch(t *testing.T) {
+	variants := map[string]int{"first phase": 9, "second phase": 10, "third phase": 11}
+	runBatchVariants(t, getBatchSettings(3), variants, func(s *script, tickCount int) {
+		s.runTraffic(tickCount)
+		lost := s.holdMessages(wire.KindAppend, 1, 2, 3)
+		proposal := s.getReplica(1).propose(0)
+		s.waitForFrames(lost)
+		s.runFor(commitDelay)
+		lost.stop()
+		s.waitUntil(electionTimeout/4, "the result", proposal.request.IsDone)
+		s.waitForSuccess(proposal)
+	})
+}
