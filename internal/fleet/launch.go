@@ -13,6 +13,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/subprocess"
 )
 
+const maxRelayCores = 4
+
 // listCorePools returns the cores of each local host, followed by those of the clients. Empty means not pinned.
 func (m *machine) listCorePools() ([][]int, error) {
 	pools := make([][]int, len(m.hosts)+1)
@@ -34,11 +36,11 @@ func (m *machine) listCorePools() ([][]int, error) {
 	return pools, nil
 }
 
-// createSupervisors plans the machine's host processes, then its client processes.
+// createSupervisors plans the machine's host processes, then its client processes, then its relay.
 func (m *machine) createSupervisors() {
 	base := node.Config{
 		Scenario: m.Scenario, MachineCount: m.count, ClusterID: m.clusterID, Host: history.NoHost,
-		IsOffLoopback: m.isOffLoopback, HistoryDirectory: filepath.Join(m.historyDirectory, "records"),
+		RelayAddress: m.relayAddress, IsOffLoopback: m.isOffLoopback, HistoryDirectory: filepath.Join(m.historyDirectory, "records"),
 	}
 	for index, host := range m.hosts {
 		l := launch{name: fmt.Sprintf("host-%d", host), config: base, cores: m.corePools[index], executable: m.hostExecutable}
@@ -65,6 +67,11 @@ func (m *machine) createSupervisors() {
 		for _, class := range m.Scenario.ListLoadClasses() {
 			m.createClientSupervisors(base, class)
 		}
+	}
+	if m.relayAddress != "" {
+		l := launch{name: "relay", config: base, cores: m.corePools[len(m.hosts)], maxProcs: min(maxRelayCores, runtime.NumCPU())}
+		l.config.IsRelay = true
+		m.supervisors = append(m.supervisors, &supervisor{machine: m, launch: l})
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/loopback"
 )
 
 const (
@@ -47,6 +48,8 @@ type machine struct {
 	clusterID, dataDirectory, historyDirectory string
 	getAddresses, getListenAddresses           func(host int) node.Addresses
 	isOffLoopback                              bool
+	// relayAddress is empty unless the machine has hosts, and the scenario a delay between zones.
+	relayAddress string
 	// These are empty unless the scenario needs them; see findHostExecutables.
 	hostExecutable, previousExecutable string
 	// livenessPipe, if not nil, is inherited by every child process.
@@ -95,6 +98,13 @@ func (m *machine) run(ctx context.Context, startAt time.Time) (err error) {
 		m.start = m.journal.start
 		return m.journal.close()
 	}
+	if m.Scenario.ZoneRoundTrip > 0 && len(m.hosts) > 0 {
+		var releasePort func()
+		if m.relayAddress, releasePort, err = loopback.ReserveAddress(); err != nil {
+			return errors.Join(fmt.Errorf("reserve the relay's port: %w", err), m.journal.close())
+		}
+		defer releasePort()
+	}
 	m.createSupervisors()
 	err = m.runProcesses(ctx, startAt)
 	for _, supervisor := range m.supervisors {
@@ -126,6 +136,9 @@ func (m *machine) runProcesses(ctx context.Context, startAt time.Time) error {
 		}
 	}
 	clientCount := len(m.supervisors) - len(m.hosts)
+	if m.relayAddress != "" {
+		clientCount--
+	}
 	m.printProgress("%s: starting processes (hosts: %d, clients: %d)", m.Scenario.Name, len(m.hosts), clientCount)
 	for _, supervisor := range m.supervisors {
 		if err := supervisor.startIfDue(); err != nil {

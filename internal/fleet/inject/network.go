@@ -59,8 +59,8 @@ type Dialer struct {
 	Scenario *scenario.Scenario
 	Host     int
 	Clock    Clock
-	// ZoneDistance, if not nil, delays what the host sends to other zones. Its peers must then use NewZoneListener.
-	ZoneDistance *netfault.Distance
+	// RelayAddress, if not empty, is that of the ServeRelay which carries the connections to other zones.
+	RelayAddress string
 
 	linkCount atomic.Uint64
 }
@@ -75,9 +75,8 @@ func (d *Dialer) newLink(from, to int) *link {
 	return l
 }
 
-// DialPeer connects to host peer at address. It returns the plain TCP connection if no delay or fault affects the
-// two hosts.
-func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (net.Conn, error) {
+// DialPeer connects to host peer at address. It returns the plain TCP connection if no fault affects the two hosts.
+func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (socket net.Conn, err error) {
 	outbound, inbound := d.newLink(d.Host, peer), d.newLink(peer, d.Host)
 	delay := computeDelay(d.Clock(), initialConnectTimeout, outbound, inbound)
 	isOtherZone := d.Scenario.GetZone(d.Host) != d.Scenario.GetZone(peer)
@@ -91,9 +90,10 @@ func (d *Dialer) DialPeer(ctx context.Context, peer int, address string) (net.Co
 			return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 		}
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err == nil && d.ZoneDistance != nil {
-		socket, err = d.sendPreamble(socket, isOtherZone)
+	if isOtherZone && d.RelayAddress != "" {
+		socket, err = dialThroughRelay(ctx, d.RelayAddress, address)
+	} else {
+		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	if err != nil || len(outbound.faults)+len(inbound.faults) == 0 {
 		return socket, err

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"net"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fleet/inject"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/history"
@@ -17,27 +19,36 @@ const drainMargin = 20 * time.Millisecond
 // conditions is the emulated hardware of a process. A pointer is nil if the scenario does not ask for it.
 type conditions struct {
 	volume *volume.Volume
-	// distance delays what a host sends to other zones by half a round trip, and what a client sends by a whole one: a
-	// wrapper on the hosts' side would keep package remote from polling its idle connections.
+	// distance delays what the relay forwards by half a round trip, and what a client sends by a whole one. A host has none.
 	distance *netfault.Distance
 	delay    time.Duration
 }
 
-func newConditions(s *scenario.Scenario, host int) (c conditions, err error) {
-	c.delay = s.ClientRoundTrip.Duration()
-	if host != history.NoHost {
+func newConditions(config *Config) (c conditions, err error) {
+	switch s, v := config.Scenario, config.Scenario.Volume; {
+	case config.IsRelay:
 		c.delay = s.ZoneRoundTrip.Duration() / 2
-		if v := s.Volume; v != (scenario.Volume{}) {
-			c.volume = volume.New(volume.Config{
-				SyncDuration: v.Sync.Duration(), SyncJitter: v.SyncJitter.Duration(),
-				OperationsPerSecond: float64(v.IOPS), BytesPerSecond: float64(v.MiBPerSecond) * (1 << 20),
-			})
-		}
+	case config.Host == history.NoHost:
+		c.delay = s.ClientRoundTrip.Duration()
+	case v != (scenario.Volume{}):
+		c.volume = volume.New(volume.Config{
+			SyncDuration: v.Sync.Duration(), SyncJitter: v.SyncJitter.Duration(),
+			OperationsPerSecond: float64(v.IOPS), BytesPerSecond: float64(v.MiBPerSecond) * (1 << 20),
+		})
 	}
 	if c.delay > 0 {
 		c.distance, err = netfault.NewDistance(c.delay)
 	}
 	return c, err
+}
+
+// startRelay serves until the process exits.
+func (n *node) startRelay() error {
+	listener, err := net.Listen("tcp", n.RelayAddress)
+	if err == nil {
+		go inject.ServeRelay(listener, n.distance)
+	}
+	return err
 }
 
 // drainNetwork lets the last segments arrive, as a real network does after their sender has exited.
@@ -65,7 +76,7 @@ func (n *node) takeLateness() report.Lateness {
 	if n.volume != nil {
 		lateness["volume"] = n.volume.TakeLateness()
 	}
-	if n.distance != nil && n.host != nil {
+	if n.IsRelay {
 		lateness["zones"] = n.distance.TakeLateness()
 	} else if n.distance != nil {
 		lateness["clients"] = n.distance.TakeLateness()

@@ -69,9 +69,9 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	}
 	// A host that restarts during a disk_error or disk_full fault cannot open its directory until the fault ends.
 	hasDiskErrors := len(n.Scenario.SelectFaults(n.Host, scenario.DiskError, scenario.DiskFull)) > 0
-	err = h.openLibrary(config)
+	h.raft, err = termraft.Open(config)
 	for hasDiskErrors && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC)) && sleepFor(ctx, pollInterval) {
-		err = h.openLibrary(config)
+		h.raft, err = termraft.Open(config)
 	}
 	if err != nil {
 		return nil, err
@@ -101,19 +101,6 @@ func openHost(ctx context.Context, n *node) (*host, error) {
 	return h, nil
 }
 
-// openLibrary calls termraft.Open, which closes config.Listener if it fails.
-func (h *host) openLibrary(config termraft.Config) (err error) {
-	if h.distance != nil {
-		listener, err := net.Listen("tcp", config.ListenAddr)
-		if err != nil {
-			return err
-		}
-		config.ListenAddr, config.Listener = "", inject.NewZoneListener(listener, h.distance)
-	}
-	h.raft, err = termraft.Open(config)
-	return err
-}
-
 func (h *host) buildConfig() (termraft.Config, error) {
 	s := h.Scenario
 	config := termraft.Config{
@@ -135,7 +122,7 @@ func (h *host) buildConfig() (termraft.Config, error) {
 	if s.TracesStages {
 		config.OnSlowProposal, config.SlowProposalThreshold = h.recordProposal, time.Nanosecond
 	}
-	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock, ZoneDistance: h.distance}
+	dialer := &inject.Dialer{Scenario: s, Host: h.Host, Clock: h.readClock, RelayAddress: h.RelayAddress}
 	config.Dial = func(ctx context.Context, peer termraft.HostID, address string) (net.Conn, error) {
 		return dialer.DialPeer(ctx, workload.GetHostIndex(peer), address)
 	}

@@ -101,8 +101,11 @@ func (n *node) open(ctx context.Context) (err error) {
 	if n.recorder, err = history.NewRecorder(n.HistoryDirectory, n.Host, history.Now()); err != nil {
 		return err
 	}
-	if n.conditions, err = newConditions(n.Scenario, n.Host); err != nil {
+	if n.conditions, err = newConditions(&n.Config); err != nil {
 		return err
+	}
+	if n.IsRelay {
+		return n.startRelay()
 	}
 	driverConfig := workload.Config{
 		Scenario: n.Scenario, Assignments: n.Assignments, Source: uint64(n.Incarnation), Recorder: n.recorder, Class: n.Class,

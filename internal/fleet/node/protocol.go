@@ -1,6 +1,7 @@
-// Package node is the program of a fleet's child processes: a host that runs the reference scheduler, or a client that
-// sends load. The parent on the same machine writes a Config and then Commands to the standard input, as JSON, and
-// reads Messages from the standard output. The process exits when its standard input is closed.
+// Package node is the program of a fleet's child processes: a host that runs the reference scheduler, a client that
+// sends load, or the relay between zones. The parent on the same machine writes a Config and then Commands to the standard
+// input, as JSON, and reads Messages from the standard output.
+// The process exits when its standard input is closed.
 package node
 
 import (
@@ -28,7 +29,7 @@ type Config struct {
 	Scenario     *scenario.Scenario
 	MachineCount int
 	ClusterID    string
-	// Host is the host's index, or history.NoHost in a client.
+	// Host is the host's index, or history.NoHost in a client and in the relay.
 	Host int
 	// Incarnation differs for every process that the fleet starts.
 	Incarnation int
@@ -36,6 +37,9 @@ type Config struct {
 	Start history.Time
 
 	Listen Addresses
+	// RelayAddress is where the machine's relay listens, if the scenario has a delay between zones. IsRelay marks that process.
+	RelayAddress string `json:",omitempty"`
+	IsRelay      bool   `json:",omitempty"`
 	// IsOffLoopback allows plaintext connections from other machines, unless the scenario has TLS.
 	IsOffLoopback bool
 	// AddressBook has the hosts that this process connects to.

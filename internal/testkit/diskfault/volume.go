@@ -53,7 +53,7 @@ func (f volumeFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-func (f volumeFile) Sync() error { return f.blocks.Sync(f.File.Sync) }
+func (f volumeFile) Sync() error { return f.blocks.SyncWithoutProcessor(f.File.Sync) }
 
 func (f volumeFile) Close() error {
 	f.blocks.Close()

@@ -20,6 +20,8 @@ const (
 	maxOperationBytes = 256 << 10
 	// maxQueuedBytes bounds what one sync has in the device's queue, so that a large one lets small ones pass.
 	maxQueuedBytes = 1 << 20
+	// maxBlockingWriteBytes is the size up to which vfs.OS releases its processor during a synchronous write.
+	maxBlockingWriteBytes = 64 << 10
 	// burstDuration is the idle time whose unused capacity a volume keeps.
 	burstDuration = 10 * time.Millisecond
 )
@@ -42,7 +44,7 @@ type Statistics struct {
 type Volume struct {
 	config Config
 	sleep  func(time.Duration)
-	// smallSyncSleep replaces sleep in a sync of at most maxSmallSyncBytes.
+	// smallSyncSleep replaces sleep in a SyncWithoutProcessor of at most maxSmallSyncBytes.
 	smallSyncSleep    func(time.Duration)
 	maxSmallSyncBytes int64
 
@@ -52,7 +54,9 @@ type Volume struct {
 }
 
 // New returns an idle volume.
-func New(config Config) *Volume { return &Volume{config: config, sleep: blockThread} }
+func New(config Config) *Volume {
+	return &Volume{config: config, sleep: blockThread, smallSyncSleep: blockThreadWithoutProcessor, maxSmallSyncBytes: maxBlockingWriteBytes}
+}
 
 // NewVirtual is New for testing/synctest, whose clock does not advance during a system call.
 func NewVirtual(config Config) *Volume { return &Volume{config: config, sleep: time.Sleep} }
@@ -115,7 +119,7 @@ func (v *Volume) writeExtents(extents []extent) time.Time {
 	return writtenAt
 }
 
-func (v *Volume) syncExtents(extents []extent, syncStorage func() error) error {
+func (v *Volume) syncExtents(extents []extent, syncStorage func() error, releasesProcessor bool) error {
 	endAt := v.writeExtents(extents).Add(v.config.SyncDuration + rand.N(v.config.SyncJitter+1))
 	err := syncStorage()
 	var byteCount int64
@@ -123,7 +127,7 @@ func (v *Volume) syncExtents(extents []extent, syncStorage func() error) error {
 		byteCount += e.end - e.start
 	}
 	sleep := v.sleep
-	if v.smallSyncSleep != nil && byteCount <= v.maxSmallSyncBytes {
+	if releasesProcessor && v.smallSyncSleep != nil && byteCount <= v.maxSmallSyncBytes {
 		sleep = v.smallSyncSleep
 	}
 	sleep(time.Until(endAt))
@@ -136,7 +140,7 @@ func (v *Volume) syncExtents(extents []extent, syncStorage func() error) error {
 
 // SyncDirectory is [File.Sync] for one block of metadata.
 func (v *Volume) SyncDirectory(syncStorage func() error) error {
-	return v.syncExtents([]extent{{0, blockBytes}}, syncStorage)
+	return v.syncExtents([]extent{{0, blockBytes}}, syncStorage, false)
 }
 
 // extent is the half-open range of a file from start to end, which are multiples of blockBytes.
@@ -186,7 +190,12 @@ func (f *File) takeDirtyExtents() (merged []extent) {
 // Sync calls syncStorage, which syncs the real file, and returns its error once the volume would have synced the file.
 // The two durations overlap, so the emulation is accurate while the real storage is the faster one.
 func (f *File) Sync(syncStorage func() error) error {
-	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage)
+	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, false)
+}
+
+// SyncWithoutProcessor is Sync for a file of vfs.OS, whose small writes tell Go's scheduler that they block.
+func (f *File) SyncWithoutProcessor(syncStorage func() error) error {
+	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, true)
 }
 
 // Close writes the unsynced blocks in the background.
