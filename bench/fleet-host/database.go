@@ -23,7 +23,11 @@ const (
 )
 
 func encodeKey(prefix byte, number uint32) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, keyBytes), prefix), number)
+	return appendKey(make([]byte, 0, keyBytes), prefix, number)
+}
+
+func appendKey(buffer []byte, prefix byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, prefix), number)
 }
 
 type database struct{ *pebblestore.Database }
@@ -69,7 +73,7 @@ func applyChange(batch *pebblestore.Batch, change termraft.Entry) (any, error) {
 // objectBatch implements objects.Store.
 type objectBatch struct{ *pebblestore.Batch }
 
-func (b objectBatch) GetObject(key uint32) ([]byte, error) {
+func (b objectBatch) CopyObject(key uint32) ([]byte, error) {
 	return ignoreNotFound(b.Get(encodeKey(objectPrefix, key)))
 }
 

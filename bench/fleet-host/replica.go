@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"sync"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
@@ -44,51 +44,74 @@ func (r *replica) DeleteState() { r.NewGroupConfig().OnDeleted() }
 // Apply implements termraft.StateMachine.
 func (r *replica) Apply(termraft.Entry) any { panic("the host must call ApplyBatch") }
 
+// changeList holds the arguments of one Store.ApplyBatch. The data of the changes is in buffer.
+type changeList struct {
+	changes []termraft.Entry
+	results []any
+	buffer  []byte
+}
+
+var changeListPool = sync.Pool{New: func() any { return new(changeList) }}
+
+// addChange adds a change with the position of entry, whose data is what extended has appended to l.buffer.
+func (l *changeList) addChange(entry termraft.Entry, extended []byte) {
+	entry.Data, l.buffer = extended[len(l.buffer):], extended
+	l.changes, l.results = append(l.changes, entry), append(l.results, nil)
+}
+
+func (l *changeList) release() {
+	clear(l.changes)
+	l.changes, l.results, l.buffer = l.changes[:0], l.results[:0], l.buffer[:0]
+	changeListPool.Put(l)
+}
+
 // ApplyBatch implements termraft.BatchApplier. It gives the Store one change for each entry, and one for the position.
-func (r *replica) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
-	changes := slices.Concat(entries, entries[len(entries)-1:])
+func (r *replica) ApplyBatch(entries []termraft.Entry, values []any) error {
+	list := changeListPool.Get().(*changeList)
+	defer list.release()
 	for index, entry := range entries {
 		if objects.IsCommand(entry.Data) {
 			r.machine.RecordObjectCommand(entry)
-			changes[index].Data = append(encodeKey(objectPrefix, uint32(r.group)), entry.Data...)
+			list.addChange(entry, append(appendKey(list.buffer, objectPrefix, uint32(r.group)), entry.Data...))
 			continue
 		}
 		values[index] = r.machine.Apply(entry)
-		if changes[index].Data, err = r.encodeNextSlot(entry); err != nil {
+		extended, err := r.appendNextSlot(list.buffer, entry)
+		if err != nil {
 			return err
 		}
+		list.addChange(entry, extended)
 	}
-	position := binary.BigEndian.AppendUint64(encodeKey(positionPrefix, 0), r.commandCount)
-	changes[len(entries)].Data = slices.Concat(position, r.machine.History.EncodeState())
-	results := make([]any, len(changes))
-	if err := r.Store.ApplyBatch(changes, results); err != nil {
+	position := binary.BigEndian.AppendUint64(appendKey(list.buffer, positionPrefix, 0), r.commandCount)
+	list.addChange(entries[len(entries)-1], append(position, r.machine.History.EncodeState()...))
+	if err := r.Store.ApplyBatch(list.changes, list.results); err != nil {
 		return err
 	}
 	for index, entry := range entries {
-		if result, isObject := results[index].(objects.Result); isObject {
+		if result, isObject := list.results[index].(objects.Result); isObject {
 			values[index] = r.machine.EncodeObjectResult(entry.Index, result)
 		}
 	}
 	return nil
 }
 
-// encodeNextSlot returns the change that stores entry, which the scheduler has just applied.
-func (r *replica) encodeNextSlot(entry termraft.Entry) ([]byte, error) {
+// appendNextSlot appends the change that stores entry, which the scheduler has just applied.
+func (r *replica) appendNextSlot(buffer []byte, entry termraft.Entry) ([]byte, error) {
 	slot := uint32(r.commandCount % slotCount)
 	r.commandCount++
-	if slot > 0 {
-		return append(binary.BigEndian.AppendUint64(encodeKey(slotPrefix, slot), entry.Index), entry.Data...), nil
+	if buffer = appendKey(buffer, slotPrefix, slot); slot > 0 {
+		return append(binary.BigEndian.AppendUint64(buffer, entry.Index), entry.Data...), nil
 	}
 	snapshot, err := r.machine.Scheduler.Snapshot()
 	if err != nil {
 		return nil, err
 	}
-	change := bytes.NewBuffer(encodeKey(slotPrefix, 0))
-	_, err = snapshot.WriteTo(change)
+	extended := bytes.NewBuffer(buffer)
+	_, err = snapshot.WriteTo(extended)
 	if closer, isCloser := snapshot.(io.Closer); isCloser {
 		err = errors.Join(err, closer.Close())
 	}
-	return change.Bytes(), err
+	return extended.Bytes(), err
 }
 
 // LoadAppliedIndex implements termraft.PersistentStateMachine.

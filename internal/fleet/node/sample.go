@@ -8,12 +8,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/metrics"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/scenario"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
 	"github.com/lorimer-scheduling/termraft/internal/history"
 )
@@ -69,15 +71,18 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	}
 	values := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/sched/threads/total:threads"}}
 	metrics.Read(values)
-	usage := readUsage()
-	descriptorCount, socketCount := countDescriptors(h.countPlannedSockets())
+	usage, stats := readUsage(), h.raft.Stats()
 	sample := &report.Sample{
 		Host: h.Host, Incarnation: h.Incarnation, Time: history.Now(), Stage: stage,
-		Goroutines: int64(runtime.NumGoroutine()), Descriptors: descriptorCount,
+		Goroutines: int64(runtime.NumGoroutine()), Descriptors: countDescriptors(),
 		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory) + measureDiskUse(h.GetDatabaseDirectory()), RSSBytes: readPeakRSS(usage),
-		CPU: getCPUTime(usage), LeaderChanges: int64(h.raft.Stats().LeaderChanges),
-		PlannedSockets: socketCount,
+		CPU: getCPUTime(usage), LeaderChanges: int64(stats.LeaderChanges), Leaders: int64(stats.Leaders),
+	}
+	// Counting the sockets takes a processor for milliseconds, which would show in the latencies. Only the growth checks need it.
+	isLongPhase := func(phase scenario.Phase) bool { return phase.Duration.Duration() >= report.MinGrowthPhase }
+	if stage != report.StageRunning || slices.ContainsFunc(h.Scenario.Phases, isLongPhase) {
+		sample.PlannedSockets = countSockets(h.countPlannedSockets())
 	}
 	if h.database != nil {
 		sample.Caches = h.database.MeasureCaches()
@@ -85,11 +90,6 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	eventBytes, err := release.GetEventBytes(h.raft)
 	if sample.Caches.HeapBytes += eventBytes; err != nil {
 		h.sendViolation("P4", fmt.Sprintf("host %d: %v", h.Host, err))
-	}
-	for _, group := range h.raft.Groups() {
-		if group.Status().Role == termraft.Leader {
-			sample.Leaders++
-		}
 	}
 	return sample
 }
@@ -102,7 +102,7 @@ func (h *host) waitForIdleSockets(ctx context.Context) {
 	defer cancel()
 	for {
 		plannedCount := h.countPlannedSockets()
-		if _, socketCount := countDescriptors(plannedCount + 1); socketCount <= plannedCount || !sleepFor(ctx, electionTimeout/10) {
+		if countSockets(plannedCount+1) <= plannedCount || !sleepFor(ctx, electionTimeout/10) {
 			return
 		}
 	}
@@ -132,23 +132,37 @@ func (h *host) countPlannedSockets() int64 {
 	return int64(count)
 }
 
-// countDescriptors stops counting sockets at maxSocketCount, because each of thousands would cost a system call.
-func countDescriptors(maxSocketCount int64) (descriptorCount, socketCount int64) {
-	directory, err := os.Open("/dev/fd")
+const descriptorDirectory = "/dev/fd/"
+
+func listDescriptors() []string {
+	directory, err := os.Open(descriptorDirectory)
 	if err != nil {
-		return 0, 0
+		return nil
 	}
 	defer func() { _ = directory.Close() }()
 	names, _ := directory.Readdirnames(0)
-	for _, name := range names {
-		if socketCount == maxSocketCount {
+	return names
+}
+
+func countDescriptors() int64 {
+	// From Linux 6.2, the directory's size is the count.
+	if info, err := os.Stat(descriptorDirectory); err == nil && runtime.GOOS == "linux" && info.Size() > 0 {
+		return info.Size()
+	}
+	return int64(len(listDescriptors()))
+}
+
+// countSockets stops at maxCount, because each of thousands would cost a system call.
+func countSockets(maxCount int64) (count int64) {
+	for _, name := range listDescriptors() {
+		if count == maxCount {
 			break
 		}
-		if info, err := os.Stat("/dev/fd/" + name); err == nil && info.Mode()&fs.ModeSocket != 0 {
-			socketCount++
+		if info, err := os.Stat(descriptorDirectory + name); err == nil && info.Mode()&fs.ModeSocket != 0 {
+			count++
 		}
 	}
-	return int64(len(names)), socketCount
+	return count
 }
 
 // measureDiskUse returns the allocated bytes of the files under directory. It skips those that are deleted meanwhile.

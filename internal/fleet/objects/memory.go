@@ -25,6 +25,12 @@ func (s *MemoryStore) GetObject(key uint32) ([]byte, error) {
 	return s.objects[key], nil
 }
 
+// CopyObject implements Store.
+func (s *MemoryStore) CopyObject(key uint32) ([]byte, error) {
+	object, err := s.GetObject(key)
+	return slices.Clone(object), err
+}
+
 // SetObject implements Store.
 func (s *MemoryStore) SetObject(key uint32, object []byte) error {
 	s.mutex.Lock()

@@ -40,7 +40,8 @@ type Reader interface {
 
 // Store holds the objects of one group.
 type Store interface {
-	Reader
+	// CopyObject is Reader.GetObject, except that the caller owns the result.
+	CopyObject(key uint32) ([]byte, error)
 	// SetObject may retain object.
 	SetObject(key uint32, object []byte) error
 }
@@ -101,7 +102,7 @@ func GetRequestID(command []byte) uint64 {
 // ApplyCommand applies an entry for which IsCommand holds. The error is that of store.
 func ApplyCommand(store Store, group termraft.GroupID, entry termraft.Entry) (Result, error) {
 	key, data := order.Uint32(entry.Data[1:]), entry.Data[commandHeaderBytes:]
-	object, err := store.GetObject(key)
+	object, err := store.CopyObject(key)
 	switch isCreate := entry.Data[0] == createTag; {
 	case err != nil, isCreate && object != nil:
 		return Result{}, err
@@ -110,7 +111,6 @@ func ApplyCommand(store Store, group termraft.GroupID, entry termraft.Entry) (Re
 	}
 	var result Result
 	if result.ModifiedVersion, result.Damage = VerifyObject(object, group, key); result.Damage == nil {
-		object = slices.Clone(object)
 		body := object[bodyOffset:]
 		for offset := entry.Index % uint64(len(body)); len(data) > 0; offset = 0 {
 			data = data[subtle.XORBytes(body[offset:], body[offset:], data):]

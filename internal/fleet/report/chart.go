@@ -136,7 +136,7 @@ func (r *Report) buildPanels() []panel {
 	if len(leaders) > 0 {
 		panels = append(panels, buildPanel("Groups led", newLinearScale, leaders...))
 	}
-	if r.DurationSeconds >= minGrowthPhase.Seconds() {
+	if r.DurationSeconds >= MinGrowthPhase.Seconds() {
 		panels = append(panels, buildPanel("MiB, all hosts", newLinearScale,
 			newLine("heap", palette[0], func(s Second) float64 { return float64(s.HeapBytes >> 20) }),
 			newLine("disk", palette[2], func(s Second) float64 { return float64(s.DiskBytes >> 20) })))

@@ -154,7 +154,7 @@ func (t *totals) computeFigures(duration time.Duration, overall *totals, classNa
 // isRequired reports whether every run with these phases must have cases for rule.
 func isRequired(rule history.Rule, phases []Phase) bool {
 	if rule == history.RuleLoadGrowth {
-		return slices.ContainsFunc(phases, func(phase Phase) bool { return phase.Duration >= minGrowthPhase })
+		return slices.ContainsFunc(phases, func(phase Phase) bool { return phase.Duration >= MinGrowthPhase })
 	}
 	return slices.Contains([]history.Rule{
 		history.RuleCallDuration, history.RuleCommittedEntry, history.RuleReplicaAgreement,

@@ -64,8 +64,8 @@ func (s Sample) getUsage() Usage {
 	return Usage{s.Goroutines, s.Threads, s.Descriptors, s.HeapBytes, s.DiskBytes}
 }
 
-// minGrowthPhase is the shortest phase in which growth can be told from warm-up.
-const minGrowthPhase = time.Minute
+// MinGrowthPhase is the shortest phase in which growth can be told from warm-up.
+const MinGrowthPhase = time.Minute
 
 // growthLimit is how much one resource of a host may grow between two comparable samples: growthPercent of the earlier
 // value, plus a constant, plus perLeader for each additional group that the host leads, plus perSocket for each
@@ -200,7 +200,7 @@ func (s *summarizer) checkLoadGrowth(samples []Sample) {
 				return sample.Time < start || sample.Time >= start.Add(quarter)
 			})
 		}
-		if phase.Duration() < minGrowthPhase {
+		if phase.Duration() < MinGrowthPhase {
 			continue
 		}
 		early, late := selectQuarter(phase.Start.Add(quarter)), selectQuarter(phase.End.Add(-quarter))

@@ -11,7 +11,8 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/history"
 )
 
-const bucketsPerDoubling = 4
+// bucketsPerDoubling keeps the total of the median within 5% of the percentile, and a summary small.
+const bucketsPerDoubling = 8
 
 // stageTotals holds, by the logarithmic bucket of their latency, the sums of the stages of requests.
 type stageTotals map[int]*stageBucket
