@@ -99,7 +99,7 @@ func (g *Gatherer) usesBatches(groupCount int) bool {
 	return g.config.Header.IsProtocol6Finalized && !g.config.AllowStale && groupCount > maxProbedGroups
 }
 
-// askInBatches sends request to each host, for its groups, which ascend. The calls of handleAnswer for different groups overlap.
+// askInBatches sends request to each host, for its groups, which ascend.
 func (g *Gatherer) askInBatches(
 	ctx context.Context, request Request, groupsByHost map[wire.HostID][]*plannedGroup,
 	handleAnswer func(wire.HostID, *plannedGroup, []byte),
@@ -130,16 +130,23 @@ func (g *Gatherer) askBatch(
 		ctx, cancel = context.WithTimeout(ctx, 2*BatchTimeouts*g.config.ElectionTimeout)
 		defer cancel()
 	}
-	input, answerCount := g.config.Cluster.OpenAnswer(ctx, host, request), 0
+	input, answers, answerCount := g.config.Cluster.OpenAnswer(ctx, host, request), make([][]byte, len(batch)), 0
 	err := readBatch(input, func(id wire.GroupID, answer []byte) {
 		if i, isRequested := slices.BinarySearch(request.Groups, id); isRequested {
-			handleAnswer(host, batch[i], answer)
+			answers[i] = answer
 			answerCount++
 		}
 	})
 	// A host whose snapshots block would delay each further batch by BatchTimeouts.
 	if errors.Join(err, input.Close()) != nil || answerCount == 0 && !request.IsProbe {
 		g.failedBatchHosts.Store(host, true)
+	}
+	g.decodeMutex.Lock()
+	defer g.decodeMutex.Unlock()
+	for i, answer := range answers {
+		if answer != nil {
+			handleAnswer(host, batch[i], answer)
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ type Gatherer struct {
 	silentHosts sync.Map
 	// failedBatchHosts holds the hosts that get no further batch.
 	failedBatchHosts sync.Map
+	// decodeMutex lets one batch be decoded at a time. Each further one would keep the loop from a processor for a time slice.
+	decodeMutex sync.Mutex
 }
 
 // plannedGroup is a group on its way into the backup.
