@@ -123,8 +123,9 @@ func (b *Budget) releaseSlot(byteCount int, startedAt time.Time) {
 	index := slices.IndexFunc(b.active, startedAt.Equal)
 	b.active = slices.Delete(b.active, index, index+1)
 	b.activeBytes -= int64(byteCount)
+	now := time.Now()
+	b.controller.adjustFloor(byteCount, now.Sub(startedAt), len(b.active)+1)
 	if b.logWriteCount == 0 {
-		now := time.Now()
 		b.controller.recordPiece(now, byteCount, now.Sub(startedAt))
 	}
 	b.startWaiters()

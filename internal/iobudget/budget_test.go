@@ -15,6 +15,8 @@ import (
 type workload struct {
 	budget *Budget
 	device atomic.Pointer[volume.Volume]
+	// Unless lateWriteInterval is zero, one in that many writes of the log ends 10 ms late.
+	lateWriteInterval int
 }
 
 func newVolume(syncDuration time.Duration, mebibytesPerSecond float64) *volume.Volume {
@@ -41,9 +43,12 @@ func (w *workload) measure(duration, logInterval time.Duration, writerCount int)
 		})
 	}
 	var latencies histogram.Histogram
-	for ; time.Now().Before(endAt); time.Sleep(logInterval) {
+	for writeCount := 0; time.Now().Before(endAt); time.Sleep(logInterval) {
 		write := w.budget.BeginLogWrite()
 		_ = w.writeAndSync(8 << 10)
+		if writeCount++; w.lateWriteInterval > 0 && writeCount%w.lateWriteInterval == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
 		w.budget.EndLogWrite(write)
 		latencies.AddRequest(time.Since(write.startedAt), true)
 	}
@@ -73,6 +78,31 @@ func TestBackgroundWorkFillsAVolumeWithoutDelayingTheLog(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A busy processor delays some writes of the log, whatever the size of the pieces.
+func TestDelaysFromAnotherCauseDoNotSlowBackgroundWork(t *testing.T) {
+	for _, logInterval := range []time.Duration{0, 100 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &workload{budget: New(), lateWriteInterval: 7}
+			w.device.Store(newVolume(time.Millisecond, 1000))
+			if _, rate := w.measure(10*time.Second, logInterval, 1); rate < 250 {
+				t.Errorf("with a logInterval of %v, the rate is %.0f MiB/s, expected at least 250", logInterval, rate)
+			}
+		})
+	}
+}
+
+func TestPiecesShrinkSoonAfterTheVolumeHasBecomeSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &workload{budget: New()}
+		w.device.Store(newVolume(time.Millisecond, 4000))
+		w.measure(3*time.Second, 0, 1)
+		w.device.Store(newVolume(time.Millisecond, 125))
+		if w.measure(400*time.Millisecond, 0, 1); w.budget.GetPieceBytes(Background) > 1<<20 {
+			t.Errorf("a piece has %d bytes, expected at most 1 MiB", w.budget.GetPieceBytes(Background))
+		}
+	})
 }
 
 func TestPiecesGrowWhileTheLogIsIdle(t *testing.T) {

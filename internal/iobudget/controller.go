@@ -1,12 +1,13 @@
 package iobudget
 
 import (
+	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// minPieceBytes is the floor of background work: it continues however much the log suffers.
+	// With pieces of minPieceBytes, background work continues however much the log suffers.
 	minPieceBytes, maxPieceBytes = 64 << 10, 4 << 20
 	initialPieceBytes            = 256 << 10
 	urgentPieceBytes             = 1 << 20
@@ -14,6 +15,9 @@ const (
 	// With these factors, about one in eight of the log's writes exceeds the target.
 	growthFactor                     = 1.02
 	minShrinkFactor, maxShrinkFactor = 0.5, 0.87
+	// With floorShrinkFactor, about three in four pieces of floorBytes stay within the allowance. It is applied once more for
+	// each consecutive slow piece, so a volume that has become slow gets small pieces soon.
+	floorShrinkFactor = 0.94
 	// minAllowance is the least delay that background work may add to a write of the log.
 	minAllowance = 500 * time.Microsecond
 
@@ -33,10 +37,14 @@ const (
 // controller derives the size of a piece from the latency of the log's writes. It has no clock.
 type controller struct {
 	pieceBytes float64
+	// floorBytes is the size of a piece that the volume transfers within the allowance, which is target less median. Such a
+	// piece has not caused a slow write of the log, so none shrinks it. slowPieceCount consecutive pieces have lowered it.
+	floorBytes     float64
+	slowPieceCount int
 	// baseline is a ring, to which sampleCount latencies have been added. target is zero if it must be computed again.
-	baseline    [baselineSampleCount]time.Duration
-	sampleCount int
-	target      time.Duration
+	baseline       [baselineSampleCount]time.Duration
+	sampleCount    int
+	target, median time.Duration
 	// isBaselineOutdated says that the last sample was far from the earlier ones.
 	isBaselineOutdated bool
 	// concurrentWriteCount counts the writes since sampledAt, which is the time of the last sample or probe.
@@ -46,12 +54,14 @@ type controller struct {
 	writeInterval time.Duration
 }
 
-func newController() controller { return controller{pieceBytes: initialPieceBytes} }
+func newController() controller {
+	return controller{pieceBytes: initialPieceBytes, floorBytes: minPieceBytes}
+}
 
 func (c *controller) getPieceBytes() int { return int(c.pieceBytes) }
 
 func (c *controller) scalePiece(factor float64) {
-	c.pieceBytes = min(max(c.pieceBytes*factor, minPieceBytes), maxPieceBytes)
+	c.pieceBytes = min(max(c.pieceBytes*factor, c.floorBytes), maxPieceBytes)
 }
 
 // getTarget returns the latency up to which a write counts as undisturbed: a high quantile of the baseline, so that the
@@ -61,7 +71,8 @@ func (c *controller) getTarget() time.Duration {
 		ring := c.baseline
 		samples := ring[:min(max(c.sampleCount, 1), len(ring))]
 		slices.Sort(samples)
-		c.target = samples[len(samples)*3/4] + max(samples[len(samples)/2]/2, minAllowance)
+		c.median = samples[len(samples)/2]
+		c.target = samples[len(samples)*3/4] + max(c.median/2, minAllowance)
 	}
 	return c.target
 }
@@ -84,6 +95,23 @@ func (c *controller) recordLogWrite(now time.Time, latency time.Duration, concur
 	default:
 		c.scalePiece(growthFactor)
 	}
+}
+
+// adjustFloor takes an operation that has ended, as one of activeCount. Its time beyond that of a write of the log counts as
+// the transfer of its bytes.
+func (c *controller) adjustFloor(byteCount int, duration time.Duration, activeCount int) {
+	if c.sampleCount == 0 || float64(byteCount) < c.floorBytes/2 {
+		return
+	}
+	allowance := c.getTarget() - c.median
+	floorDelay := float64(duration-c.median) * float64(activeCount) * c.floorBytes / float64(byteCount)
+	if floorDelay <= float64(allowance) {
+		c.floorBytes, c.slowPieceCount = min(c.floorBytes*growthFactor, maxPieceBytes), 0
+	} else {
+		c.slowPieceCount++
+		c.floorBytes = max(c.floorBytes*math.Pow(floorShrinkFactor, float64(c.slowPieceCount)), minPieceBytes)
+	}
+	c.pieceBytes = max(c.pieceBytes, c.floorBytes)
 }
 
 // recordPiece takes an operation that has ended while the log was not being written.
