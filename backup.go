@@ -118,7 +118,7 @@ func (h *Host) Backup(ctx context.Context, writer io.Writer, options BackupOptio
 	}
 	groups, err := h.listBackupGroups(ctx, &options, &header)
 	if err == nil {
-		info.Complete = header.IsComplete
+		info.Complete, info.Groups = header.IsComplete, slices.Grow(info.Groups, len(groups))
 		progress := &progressCounter{BackupProgress{GroupCount: len(groups)}, options.Progress}
 		err = h.core.GatherBackup(ctx, backup.Config{
 			Header:      header,

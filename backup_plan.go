@@ -43,7 +43,7 @@ func (h *Host) listBackupGroups(ctx context.Context, options *BackupOptions, hea
 		ids = slices.Collect(maps.Keys(groups))
 	}
 	slices.Sort(ids)
-	var selected []backup.Group
+	selected := make([]backup.Group, 0, len(ids))
 	for _, id := range slices.Compact(ids) {
 		if groups[id] == nil {
 			return nil, fmt.Errorf("BackupOptions.Groups lists group %d: %w", id, ErrGroupNotFound)

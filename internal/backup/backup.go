@@ -93,13 +93,19 @@ type Config struct {
 
 // readState decodes the answer to a probe of group.
 func readState(answer io.ReadCloser, group *Group) (state ReplicaState, err error) {
-	err = errors.Join(json.NewDecoder(answer).Decode(&state), answer.Close())
-	switch {
-	case err != nil:
-	case state.Membership == nil:
-		err = errors.New("its answer has no membership")
-	case slices.Contains(group.Predecessors.Lineages, state.Membership.Lineage):
-		err = errors.New("its replica is that of a destroyed group with this id")
+	if err = errors.Join(json.NewDecoder(answer).Decode(&state), answer.Close()); err != nil {
+		return state, err
 	}
-	return state, err
+	return state, state.checkMembership(group)
+}
+
+// checkMembership fails unless s describes a replica of group.
+func (s *ReplicaState) checkMembership(group *Group) error {
+	switch {
+	case s.Membership == nil:
+		return errors.New("its answer has no membership")
+	case slices.Contains(group.Predecessors.Lineages, s.Membership.Lineage):
+		return errors.New("its replica is that of a destroyed group with this id")
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 // A batch is one Request for many groups of a host. Its answer has, for each group that succeeded in time, the id, the size
@@ -55,7 +57,9 @@ func AnswerBatch(batch Request, answerGroup func(Request, io.Writer) error, outp
 	answers := make([]limitedBuffer, min(len(batch.Groups), maxBatchGroups))
 	var workers errgroup.Group
 	workers.SetLimit(maxActiveBatchGroups)
+	var pacer yield.Pacer
 	for i := range answers {
+		pacer.YieldIfDue()
 		request := batch
 		request.Group, request.Groups = batch.Groups[i], nil
 		workers.Go(func() error {
@@ -143,8 +147,10 @@ func (g *Gatherer) askBatch(
 	}
 	g.decodeMutex.Lock()
 	defer g.decodeMutex.Unlock()
+	var pacer yield.Pacer
 	for i, answer := range answers {
 		if answer != nil {
+			pacer.YieldIfDue()
 			handleAnswer(host, batch[i], answer)
 		}
 	}
@@ -172,7 +178,7 @@ func (g *Gatherer) probeInBatches(ctx context.Context, plan []plannedGroup) {
 		}
 		g.askInBatches(ctx, Request{IsProbe: true}, groupsByHost, func(host wire.HostID, group *plannedGroup, answer []byte) {
 			result := probeResult{host: host}
-			if result.ReplicaState, result.err = readState(io.NopCloser(bytes.NewReader(answer)), &group.Group); result.isServing() {
+			if json.Unmarshal(answer, &result.ReplicaState) == nil && result.checkMembership(&group.Group) == nil && result.isServing() {
 				group.source, group.isSmall = source{host: host, scope: storage.ScopeSnapshot}, result.IsSmall
 			}
 		})

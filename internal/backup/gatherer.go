@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 const (
@@ -57,6 +58,7 @@ func Gather(ctx context.Context, config Config, groups []Group, output io.Writer
 		return err
 	}
 	header := config.Header
+	header.Groups = make([]storage.ListedGroup, 0, len(groups))
 	for i := range groups {
 		header.Groups = append(header.Groups, groups[i].ListedGroup)
 	}
@@ -85,7 +87,9 @@ func Gather(ctx context.Context, config Config, groups []Group, output io.Writer
 }
 
 func (g *Gatherer) copyGroups(ctx context.Context, groups []plannedGroup, writer *storage.BackupWriter) error {
+	var pacer yield.Pacer
 	for i := range groups {
+		pacer.YieldIfDue()
 		for j := i; j < min(i+maxOpenCopies, len(groups)); j++ {
 			g.openCopy(ctx, &groups[j])
 		}
@@ -137,7 +141,12 @@ func (g *Gatherer) planGroups(ctx context.Context, groups []Group) (plan []plann
 }
 
 func (g *Gatherer) describeMissingGroups(plan []plannedGroup) error {
-	missing := slices.DeleteFunc(slices.Clone(plan), func(group plannedGroup) bool { return group.err == nil })
+	var missing []*plannedGroup
+	for i := range plan {
+		if plan[i].err != nil {
+			missing = append(missing, &plan[i])
+		}
+	}
 	if len(missing) == 0 {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 // ErrAborted is the error that a state machine gets once its transfer has ended.
@@ -40,7 +41,7 @@ func StartProducer(ctx context.Context, view View) *Producer {
 	stopWatching := context.AfterFunc(ctx, p.Abort)
 	go func() {
 		defer stopWatching()
-		buffer := bufio.NewWriterSize(writer, bufferBytes)
+		buffer := bufio.NewWriterSize(yield.NewWriter(writer), bufferBytes)
 		// The wrapper hides ReadFrom, whose errors the buffer would not keep for Flush.
 		_, err := guard.CallForValue(func() (int64, error) { return view.WriteTo(struct{ io.Writer }{buffer}) })
 		if err = cmp.Or(err, guard.Call(view.Close)); err == nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 // Stager is a database that stores a snapshot beside its state, and then switches to it atomically.
@@ -64,7 +65,7 @@ func (s *Stage) startStager() {
 }
 
 func (s *Stage) runStager() error {
-	reader := struct{ io.Reader }{s.reader}
+	reader := yield.NewReader(s.reader)
 	if err := guard.Call(func() error { return s.stager.StageSnapshot(s.id, s.estimatedBytes, reader) }); err != nil {
 		return fmt.Errorf("StagedRestorer.StageSnapshot: %w", err)
 	}

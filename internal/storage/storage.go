@@ -18,6 +18,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/task"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -161,6 +162,7 @@ type throttledWriter struct {
 	writer       *snapshot.Writer
 	group        *task.Group // if set, its stop ends the writing
 	pendingBytes int
+	pacer        yield.Pacer
 	err          error
 }
 
@@ -171,6 +173,7 @@ func (w *throttledWriter) Write(data []byte) (int, error) {
 			w.err = request.ErrClosed
 			break
 		}
+		w.pacer.YieldIfDue()
 		part := data[:min(len(data), DefaultInlineBytes)]
 		w.pendingBytes += len(part)
 		if w.pendingBytes > DefaultInlineBytes && w.storage.Throttle != nil {
