@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,10 @@ const (
 	maxActiveBatchGroups = 256
 	// maxOpenBatches bounds the requests of one call of askInBatches that are in progress.
 	maxOpenBatches = 64
+	// The next batch is sent once the unanswered ones have at most maxPendingGroups with it, so that the sources' work and
+	// answers do not come in bursts. A batch counts for at most pendingTimeout, since a distant or silent host causes none.
+	maxPendingGroups = 128
+	pendingTimeout   = 10 * time.Millisecond
 	// probeRounds is the number of hosts of a group that get it in a batch of probes.
 	probeRounds = 2
 )
@@ -126,6 +131,13 @@ func (g *Gatherer) askInBatches(
 func (g *Gatherer) askBatch(
 	ctx context.Context, host wire.HostID, request Request, batch []*plannedGroup, handleAnswer func(wire.HostID, *plannedGroup, []byte),
 ) {
+	weight := int64(min(len(batch), maxPendingGroups))
+	if g.pendingGroups.Acquire(ctx, weight) != nil {
+		return // ctx is done, so the requests for single groups fail too
+	}
+	releaseGroups := sync.OnceFunc(func() { g.pendingGroups.Release(weight) })
+	defer releaseGroups()
+	defer time.AfterFunc(pendingTimeout, releaseGroups).Stop()
 	for _, group := range batch {
 		request.Groups = append(request.Groups, group.ID)
 	}

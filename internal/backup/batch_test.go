@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -64,7 +65,7 @@ func TestProbesTakeOneRequestForEachHostAndRound(t *testing.T) {
 	}
 	plan[5].Predecessors.Lineages = []uint64{7}
 	cluster := probedCluster{requests: make(chan wire.HostID, len(plan))}
-	g := &Gatherer{config: Config{Cluster: cluster, ElectionTimeout: time.Hour}}
+	g := newGatherer(Config{Cluster: cluster, ElectionTimeout: time.Hour})
 	g.probeInBatches(t.Context(), plan)
 	groupCounts := map[wire.HostID]int{}
 	for i := range plan {
@@ -75,5 +76,37 @@ func TestProbesTakeOneRequestForEachHostAndRound(t *testing.T) {
 	}
 	if len(cluster.requests) != 3 {
 		t.Errorf("the probes took %d requests, expected 3", len(cluster.requests))
+	}
+}
+
+// delayedCluster answers each batch after delay, without any group.
+type delayedCluster struct {
+	unreadableCluster
+	delay time.Duration
+}
+
+func (c delayedCluster) OpenAnswer(context.Context, wire.HostID, Request) io.ReadCloser {
+	time.Sleep(c.delay)
+	return io.NopCloser(new(bytes.Buffer))
+}
+
+func TestBatchWaitsForEarlierAnswersUpToATimeout(t *testing.T) {
+	for _, test := range []struct {
+		groupsPerHost           int
+		delay, expectedDuration time.Duration
+	}{
+		{1, time.Millisecond, time.Millisecond},
+		{maxPendingGroups / 2, time.Millisecond, 2 * time.Millisecond},
+		{maxBatchGroups, time.Millisecond, 4 * time.Millisecond},
+		{maxBatchGroups, time.Minute, time.Minute + 3*pendingTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			groups := slices.Repeat([]*plannedGroup{{}}, test.groupsPerHost)
+			g, startedAt := newGatherer(Config{Cluster: delayedCluster{delay: test.delay}}), time.Now()
+			g.askInBatches(t.Context(), Request{}, map[wire.HostID][]*plannedGroup{1: groups, 2: groups, 3: groups, 4: groups}, nil)
+			if time.Since(startedAt) != test.expectedDuration {
+				t.Errorf("%+v: four batches have taken %v of virtual time", test, time.Since(startedAt))
+			}
+		})
 	}
 }

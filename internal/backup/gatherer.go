@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -34,6 +35,8 @@ type Gatherer struct {
 	silentHosts sync.Map
 	// failedBatchHosts holds the hosts that get no further batch.
 	failedBatchHosts sync.Map
+	// pendingGroups has the capacity maxPendingGroups.
+	pendingGroups *semaphore.Weighted
 	// decodeMutex lets one batch be decoded at a time. Each further one would keep the loop from a processor for a time slice.
 	decodeMutex sync.Mutex
 }
@@ -48,11 +51,15 @@ type plannedGroup struct {
 	isSmall, isFetched bool
 }
 
+func newGatherer(config Config) *Gatherer {
+	return &Gatherer{config: config, pendingGroups: semaphore.NewWeighted(maxPendingGroups)}
+}
+
 // Gather writes a backup of groups, which ascend by id. It writes nothing unless each of them has a source.
 func Gather(ctx context.Context, config Config, groups []Group, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // it ends the open answers
-	g := &Gatherer{config: config}
+	g := newGatherer(config)
 	plan, destroyedIDs, err := g.planGroups(ctx, groups)
 	if err != nil {
 		return err
