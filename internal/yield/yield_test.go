@@ -35,7 +35,7 @@ func TestSliceFollowsThePreviousWait(t *testing.T) {
 }
 
 // A lost wake-up or a starved waiter makes this test hang.
-func TestConcurrentWaitsEndWhileNoProcessorIsIdle(t *testing.T) {
+func TestConcurrentWaitsEndWhileNoProcessorIsIdle(*testing.T) {
 	const waiterCount, waitsPerWaiter = 4, 3
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var waitCount atomic.Int32
