@@ -225,7 +225,7 @@ func (c *httpCall) runQuery() error {
 		return fmt.Errorf("%w: group %d has no remote.Querier", ErrInvalidRequest, c.groupID)
 	}
 	call := serverCall{
-		opcode: opcodeRead, querier: replica.Querier, query: request.data, read: new(pendingRead), minIndex: minIndex,
+		opcode: opcodeRead, querier: replica.Querier, query: request.data, minIndex: minIndex,
 		group: replica.Group, epoch: replica.Group.GetStateEpoch(),
 	}
 	defer context.AfterFunc(c.request.Context(), func() {
@@ -244,9 +244,8 @@ func (c *httpCall) writeResult(call *serverCall, future *termraft.Future) error 
 		return errAbandoned
 	}
 	call.connection = c.serverConnection
-	completion := termraft.Completion[serverCall]{Tag: *call}
-	completion.Result, completion.Err = future.Wait()
-	reply := c.server.buildReply(&completion)
+	call.result, call.err = future.Wait()
+	reply := c.server.buildReply(call)
 	if c.outcome = reply.Outcome; reply.Outcome == termraft.Committed {
 		c.writer.Header().Set("Termraft-Index", strconv.FormatUint(reply.Index, 10))
 		if reply.Term != 0 {

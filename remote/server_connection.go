@@ -178,7 +178,7 @@ func (c *serverConnection) close() {
 		read.cancel()
 	}
 	c.endWatches(net.ErrClosed)
-	c.output.queries, c.output.repeatedQueries = nil, nil
+	c.output.queries, c.output.repeatedQueries = callQueue{}, callQueue{}
 	if c.poller != nil {
 		c.poller.Unwatch(c.socket)
 	}

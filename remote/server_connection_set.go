@@ -16,7 +16,7 @@ import (
 // input, and the wait for the results of library calls.
 type connectionSet struct {
 	server       *Server
-	completions  *termraft.CompletionQueue[serverCall]
+	completions  *termraft.CompletionQueue[*serverCall]
 	watchMonitor *watchMonitor
 	// getPoller starts the poller for the first connection that has a socket. It returns nil if that has failed.
 	getPoller func() *listen.Poller
@@ -36,7 +36,7 @@ func (s *Server) startConnectionSet() *connectionSet {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	set := &connectionSet{
-		server: s, completions: termraft.NewCompletionQueue[serverCall](),
+		server: s, completions: termraft.NewCompletionQueue[*serverCall](),
 		connections: map[*serverConnection]struct{}{}, workerPool: newWorkerPool(),
 		watchMonitor: newWatchMonitor(s.electionTimeout),
 	}
@@ -114,7 +114,7 @@ func (s *connectionSet) visitConnections(visit func(*serverConnection)) {
 // dispatchCompletions passes results to their connections. It runs none of the service's code and writes to no socket,
 // because either may block. Writers start after the whole batch, so that each connection needs one write for it.
 func (s *connectionSet) dispatchCompletions(ctx context.Context) {
-	var completions []termraft.Completion[serverCall]
+	var completions []termraft.Completion[*serverCall]
 	var connections []*serverConnection
 	for {
 		var err error
@@ -122,7 +122,10 @@ func (s *connectionSet) dispatchCompletions(ctx context.Context) {
 			return
 		}
 		for index := range completions {
-			if c := completions[index].Tag.connection; c.addCompletion(&completions[index]) {
+			completion := &completions[index]
+			call := completion.Tag
+			call.result, call.err, call.duration = completion.Result, completion.Err, completion.Duration
+			if c := call.connection; c.addCompletion(call) {
 				connections = append(connections, c)
 			}
 		}

@@ -30,20 +30,6 @@ var (
 
 var frameReaderPool = sync.Pool{New: func() any { return new(newFrameReader(nil)) }}
 
-// serverCall is a request that waits for its future.
-type serverCall struct {
-	connection *serverConnection
-	id         uint64
-	opcode     opcode
-	querier    Querier
-	query      []byte
-	read       *pendingRead // nil unless opcode is cancelable
-	minIndex   uint64
-	// epoch is the StateEpoch of group before the barrier of a read.
-	group *termraft.Group
-	epoch termraft.StateEpoch
-}
-
 // serveInput handles requests until the connection fails, or until the poller takes over the wait for more. prefix has
 // been read from the connection already.
 func (c *serverConnection) serveInput(prefix []byte, isReadable bool) {
@@ -196,7 +182,8 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	}
 	group := replica.Group.WithOptions(termraft.CallOptions{Priority: priority, Caller: c.callerID})
 	c.inFlightCount.Add(1)
-	call := serverCall{connection: c, id: request.id, opcode: request.opcode, querier: replica.Querier}
+	call, _ := serverCallPool.Get().(*serverCall)
+	call.connection, call.id, call.opcode, call.querier = c, request.id, request.opcode, replica.Querier
 	switch request.opcode {
 	case opcodeProposeIdempotent:
 		c.set.completions.Propose(group, request.data, call)
@@ -207,7 +194,7 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
 		if request.opcode.isCancelable() {
-			call.read = c.addPendingRead(request)
+			c.addPendingRead(call, request.options.timeout)
 		}
 		if request.opcode.isRead() {
 			call.minIndex = request.options.minIndex

@@ -28,27 +28,27 @@ type output struct {
 	// isListed says that the dispatcher is about to call startOutput.
 	isListed bool
 	// queries have passed their read barriers.
-	queries           []termraft.Completion[serverCall]
+	queries           callQueue
 	runningQueryCount int
 	// heldValues do not fit in batch. No query starts meanwhile, so maxRunningQueries bounds them. heldTimer drops them.
 	heldValues []queryResult
 	heldTimer  *time.Timer
 	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
-	repeatedQueries  []termraft.Completion[serverCall]
+	repeatedQueries  callQueue
 	isRepeatingQuery bool
 	// isStartingQuery says that a task is about to call findRunnableQueries.
 	isStartingQuery bool
 }
 
 type queryResult struct {
-	query termraft.Completion[serverCall]
+	query *serverCall
 	reply wireReply
 }
 
 // replyBatch is the content of a write.
 type replyBatch struct {
-	// The writer builds the replies of completions.
-	completions    []termraft.Completion[serverCall]
+	// The writer builds the replies of calls.
+	calls          []*serverCall
 	replies        []wireReply
 	replyDataBytes int
 	buffer         []byte
@@ -78,48 +78,39 @@ func (o *output) hasSpaceFor(reply *wireReply) bool {
 
 // findRunnableQueries returns the queue whose first query may run, or nil. None may while results wait for the writer, so
 // that they do not pile up for a client that does not read.
-func (o *output) findRunnableQueries() *[]termraft.Completion[serverCall] {
+func (o *output) findRunnableQueries() *callQueue {
 	switch {
 	case o.runningQueryCount >= maxRunningQueries || o.getUnwrittenBytes() >= flushBytes:
-	case len(o.repeatedQueries) > 0 && !o.isRepeatingQuery:
+	case !o.repeatedQueries.isEmpty() && !o.isRepeatingQuery:
 		return &o.repeatedQueries
-	case len(o.queries) > 0:
+	case !o.queries.isEmpty():
 		return &o.queries
 	}
 	return nil
 }
 
-// popQuery removes the first of queries.
-func popQuery(queries *[]termraft.Completion[serverCall]) termraft.Completion[serverCall] {
-	query := (*queries)[0]
-	(*queries)[0] = termraft.Completion[serverCall]{}
-	if *queries = (*queries)[1:]; len(*queries) == 0 {
-		*queries = nil
-	}
-	return query
-}
-
-// addCompletion queues the result of a library call, and reports whether the caller must call startOutput.
-func (c *serverConnection) addCompletion(completion *termraft.Completion[serverCall]) bool {
+// addCompletion queues a call that has its result, and reports whether the caller must call startOutput.
+func (c *serverConnection) addCompletion(call *serverCall) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	o := &c.output
 	switch {
 	case c.isClosed:
 		return false
-	case completion.Err == nil && completion.Tag.opcode.isRead():
-		o.queries = append(o.queries, *completion)
-	case completion.Err == nil && completion.Tag.opcode == opcodeWatch:
-		if completion.Err = c.startWatch(completion); completion.Err == nil {
-			c.releaseRead(&completion.Tag)
+	case call.err == nil && call.opcode.isRead():
+		o.queries.pushCall(call)
+	case call.err == nil && call.opcode == opcodeWatch:
+		if call.err = c.startWatch(call); call.err == nil {
+			c.releaseRead(call)
+			call.release()
 			return false
 		}
-		completion.Result.Outcome = termraft.NotLeader
+		call.result.Outcome = termraft.NotLeader
 		fallthrough
 	default:
-		c.releaseRead(&completion.Tag)
+		c.releaseRead(call)
 		batch := o.getBatch()
-		batch.completions = append(batch.completions, *completion)
+		batch.calls = append(batch.calls, call)
 	}
 	wasListed := o.isListed
 	o.isListed = true
@@ -167,19 +158,19 @@ func (c *serverConnection) runNextQuery() {
 		c.mutex.Unlock()
 		return
 	}
-	query, isRepeated := popQuery(queries), queries == &o.repeatedQueries
+	query, isRepeated := queries.popCall(), queries == &o.repeatedQueries
 	o.isRepeatingQuery = o.isRepeatingQuery || isRepeated
 	o.runningQueryCount++
-	if query.Tag.read.isAbandoned() {
-		query.Result.Outcome, query.Err = termraft.NotLeader, errAbandoned
+	if query.read.isAbandoned() {
+		query.result.Outcome, query.err = termraft.NotLeader, errAbandoned
 	}
 	c.startOutputTasks()
 	c.mutex.Unlock()
 	c.runQuery(query, isRepeated)
 }
 
-func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRepeated bool) {
-	result := queryResult{query: query, reply: c.server.buildReply(&query)}
+func (c *serverConnection) runQuery(query *serverCall, isRepeated bool) {
+	result := queryResult{query: query, reply: c.server.buildReply(query)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	o := &c.output
@@ -197,7 +188,8 @@ func (c *serverConnection) runQuery(query termraft.Completion[serverCall], isRep
 
 // addQueryResult queues the reply to a query. The caller holds c.mutex.
 func (c *serverConnection) addQueryResult(result *queryResult) {
-	c.releaseRead(&result.query.Tag)
+	c.releaseRead(result.query)
+	result.query.release()
 	c.addReply(&result.reply)
 }
 
@@ -221,7 +213,7 @@ func (c *serverConnection) dropHeldValues() {
 	defer c.mutex.Unlock()
 	o := &c.output
 	for index := range o.heldValues {
-		o.repeatedQueries = append(o.repeatedQueries, o.heldValues[index].query)
+		o.repeatedQueries.pushCall(o.heldValues[index].query)
 	}
 	o.heldValues = nil
 }
@@ -232,10 +224,10 @@ func (c *serverConnection) writeReplies() {
 			c.closeWithError(err)
 			return
 		}
-		if max(cap(batch.completions), cap(batch.replies)) <= maxPooledReplies {
-			clear(batch.completions)
+		if max(cap(batch.calls), cap(batch.replies)) <= maxPooledReplies {
+			clear(batch.calls)
 			clear(batch.replies)
-			*batch = replyBatch{completions: batch.completions[:0], replies: batch.replies[:0], buffer: batch.buffer}
+			*batch = replyBatch{calls: batch.calls[:0], replies: batch.replies[:0], buffer: batch.buffer}
 			replyBatchPool.Put(batch)
 		}
 	}
@@ -253,14 +245,15 @@ func (c *serverConnection) takeReplyBatch() *replyBatch {
 }
 
 func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
-	count := len(batch.replies) + len(batch.completions)
+	count := len(batch.replies) + len(batch.calls)
 	c.inFlightCount.Add(-int64(count))
 	for index := 0; index < count && err == nil; index++ {
 		var reply wireReply
-		if index < len(batch.completions) {
-			reply = c.server.buildReply(&batch.completions[index])
+		if index < len(batch.calls) {
+			reply = c.server.buildReply(batch.calls[index])
+			batch.calls[index].release()
 		} else {
-			reply = batch.replies[index-len(batch.completions)]
+			reply = batch.replies[index-len(batch.calls)]
 		}
 		if batch.buffer = appendReply(batch.buffer, &reply); len(batch.buffer) >= flushBytes || index == count-1 {
 			batch.buffer, err = c.writeFrames(batch.buffer)

@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -36,28 +37,30 @@ func (r *pendingRead) cancel() {
 	}
 }
 
-func (c *serverConnection) addPendingRead(request *wireRequest) *pendingRead {
-	read := new(pendingRead)
-	if request.options.timeout > 0 {
-		read.deadline = time.Now().Add(request.options.timeout)
+// pendingReadMapPool holds empty maps, because an idle connection keeps none.
+var pendingReadMapPool = sync.Pool{New: func() any { return map[uint64]*pendingRead{} }}
+
+// addPendingRead lets the client cancel call. A timeout of zero sets no deadline.
+func (c *serverConnection) addPendingRead(call *serverCall, timeout time.Duration) {
+	if timeout > 0 {
+		call.read.deadline = time.Now().Add(timeout)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pendingReads == nil {
-		c.pendingReads = map[uint64]*pendingRead{}
+		c.pendingReads, _ = pendingReadMapPool.Get().(map[uint64]*pendingRead)
 	}
-	c.pendingReads[request.id], read.isCanceled = read, c.isClosed
-	return read
+	c.pendingReads[call.id], call.read.isCanceled = &call.read, c.isClosed
 }
 
 // releaseRead follows the last use of call's query. The caller holds c.mutex.
 func (c *serverConnection) releaseRead(call *serverCall) {
 	c.queryBytes.Add(-int64(len(call.query)))
-	if call.query = nil; call.read == nil {
+	if call.query = nil; !call.opcode.isCancelable() || c.pendingReads == nil {
 		return
 	}
-	// An idle connection keeps no map.
 	if delete(c.pendingReads, call.id); len(c.pendingReads) == 0 {
+		pendingReadMapPool.Put(c.pendingReads)
 		c.pendingReads = nil
 	}
 }

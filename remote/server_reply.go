@@ -15,12 +15,11 @@ type ResultEncoder interface {
 	EncodeReplicaResult(termraft.Result) (Value, error)
 }
 
-func (s *Server) buildReply(completion *termraft.Completion[serverCall]) wireReply {
-	call := &completion.Tag
-	result := &completion.Result
+func (s *Server) buildReply(call *serverCall) wireReply {
+	result := &call.result
 	reply := wireReply{
-		id: call.id, opcode: call.opcode, leader: result.Leader, callDuration: completion.Duration,
-		Reply: Reply{Outcome: result.Outcome, Index: result.Index, Term: result.Term, Err: completion.Err},
+		id: call.id, opcode: call.opcode, leader: result.Leader, callDuration: call.duration,
+		Reply: Reply{Outcome: result.Outcome, Index: result.Index, Term: result.Term, Err: call.err},
 	}
 	if reply.Err != nil {
 		return reply

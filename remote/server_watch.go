@@ -50,8 +50,8 @@ type connectionWatches struct {
 
 // startWatch follows the read barrier of a watch, so that a replica that is cut off or behind accepts none. The caller holds
 // c.mutex.
-func (c *serverConnection) startWatch(completion *termraft.Completion[serverCall]) error {
-	call, watches := &completion.Tag, &c.watches
+func (c *serverConnection) startWatch(call *serverCall) error {
+	watches := &c.watches
 	request, err := decodeWatchRequest(call.query)
 	switch {
 	case err != nil:
@@ -64,7 +64,7 @@ func (c *serverConnection) startWatch(completion *termraft.Completion[serverCall
 		return fmt.Errorf("%w: the connection has a watch with ID %d", ErrInvalidRequest, call.id)
 	}
 	w := &serverWatch{
-		connection: c, id: call.id, group: call.group, request: request, leader: completion.Result.Leader,
+		connection: c, id: call.id, group: call.group, request: request, leader: call.result.Leader,
 		credit: watchWindowBytes, creditedAt: time.Now(), isSynced: request.cursor != termraft.Cursor{},
 	}
 	if watches.byID == nil {

@@ -11,7 +11,7 @@ var clientDefects = []defect{
 		"return s.authorizeRequest(caller, Request{Group: request.group, Operation: OperationWatch, Keys: watch.keys})", "_ = watch\nreturn nil",
 	},
 	{"watch spends no credit", "../remote/server_watch.go", "w.credit-size,", "w.credit-0*size,"},
-	{"host runs abandoned reads", "../remote/server_output.go", "if query.Tag.read.isAbandoned() {", "if false {"},
+	{"host runs abandoned reads", "../remote/server_output.go", "if query.read.isAbandoned() {", "if false {"},
 	{"watch lists an outdated state", "watch/listing.go", " || h.history.position.Index < barrierIndex", ""},
 	{"watch skips evicted events", "watch/history.go", "case compareCursors(cursor, h.floor) < 0:", "case false:"},
 	{"retries have no budget", "../remote/client_retry_budget.go", "budget.credit--", "_ = budget"},
