@@ -206,6 +206,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 }
 
+func (s *Server) getUptime() time.Duration { return time.Since(s.startedAt) }
+
 // sleepFor returns after delay, or when ctx is done.
 func sleepFor(ctx context.Context, delay time.Duration) {
 	select {

@@ -51,8 +51,8 @@ type serverConnection struct {
 	// hasDeferredRefusal says that an opcodeReportProgress has been answered after the caller's decommission. Only the
 	// reader of requests uses it.
 	hasDeferredRefusal bool
-	// onInput is the poller's callback. It is stored so that a wait for input allocates nothing.
-	onInput func()
+	// onInput is the poller's callback, and outputTask is runOutput. They are stored so that a request allocates no closure.
+	onInput, outputTask func()
 
 	mutex sync.Mutex
 	// isClosed says that the connection no longer counts in set.users, so that it must start no goroutine.
@@ -157,7 +157,7 @@ func (c *serverConnection) announceShutdown() {
 	defer c.mutex.Unlock()
 	if c.isEstablished {
 		c.addReply(&wireReply{id: controlID, Reply: newFailure(termraft.NotLeader, termraft.ErrClosed)})
-		c.startOutputTasks()
+		c.startOutputTask()
 		c.endWatches(termraft.ErrClosed)
 	}
 }

@@ -70,6 +70,7 @@ func (s *connectionSet) startConnection(conn net.Conn) {
 		set: s, server: s.server, conn: conn, stream: rawio.Wrap(conn), writeSlot: make(chan struct{}, 1),
 		callerID: newCallerID(),
 	}
+	c.outputTask = c.runOutput
 	if c.socket = listen.GetSocket(conn); c.socket != nil {
 		c.poller = s.getPoller()
 	}

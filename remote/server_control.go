@@ -50,7 +50,7 @@ func (c *serverConnection) startControlRequest(request *wireRequest) (*wireReply
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.addReply(reply)
-		c.startOutputTasks()
+		c.startOutputTask()
 	})
 	return nil, nil
 }

@@ -121,7 +121,7 @@ func (c *serverConnection) reportProgress() {
 	if c.progressID != 0 && c.output.batch == nil {
 		c.inFlightCount.Add(1) // the writer subtracts each reply
 		c.addReply(&wireReply{id: c.progressID, opcode: opcodeReportProgress})
-		c.startOutputTasks()
+		c.startOutputTask()
 	}
 }
 

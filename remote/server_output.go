@@ -16,6 +16,9 @@ const (
 	// heldValueTimeout, that value is dropped, and its query runs again later.
 	maxUnwrittenValueBytes = 16 << 20
 	heldValueTimeout       = 500 * time.Millisecond
+	// outputQuantum is the time for which replies wait for further queries of their connection to start, so that they share a
+	// write, and after which a task leaves its goroutine to other connections.
+	outputQuantum = 250 * time.Microsecond
 	// maxPooledReplies keeps the pool from retaining the arrays of a backlog.
 	maxPooledReplies = 4096
 )
@@ -36,8 +39,8 @@ type output struct {
 	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
 	repeatedQueries  callQueue
 	isRepeatingQuery bool
-	// isStartingQuery says that a task is about to call findRunnableQueries.
-	isStartingQuery bool
+	// hasQueuedTask says that a task is about to call runOutput.
+	hasQueuedTask bool
 }
 
 type queryResult struct {
@@ -52,6 +55,8 @@ type replyBatch struct {
 	replies        []wireReply
 	replyDataBytes int
 	buffer         []byte
+	// deferredAt is when a query has first started ahead of the write, as a time since the server's start, or zero.
+	deferredAt time.Duration
 }
 
 var replyBatchPool = sync.Pool{New: func() any { return new(replyBatch) }}
@@ -88,6 +93,9 @@ func (o *output) findRunnableQueries() *callQueue {
 	}
 	return nil
 }
+
+// isWritable reports whether replies wait, and no task is writing.
+func (o *output) isWritable() bool { return o.batch != nil && !o.isWriting }
 
 // addCompletion queues a call that has its result, and reports whether the caller must call startOutput.
 func (c *serverConnection) addCompletion(call *serverCall) bool {
@@ -128,52 +136,54 @@ func (c *serverConnection) startOutput() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.output.isListed = false
-	c.startOutputTasks()
+	c.startOutputTask()
 }
 
-// startOutputTasks starts the writer if replies wait, and the queries that may run. The caller holds c.mutex.
-func (c *serverConnection) startOutputTasks() {
-	o := &c.output
-	if c.isClosed {
-		return
-	}
-	if o.batch != nil && !o.isWriting {
-		o.isWriting = true
-		c.set.startTask(c.writeReplies)
-	}
-	if !o.isStartingQuery && o.findRunnableQueries() != nil {
-		o.isStartingQuery = true
-		c.set.startTask(c.runNextQuery)
+// startOutputTask queues a task if replies wait or a query may run. The caller holds c.mutex.
+func (c *serverConnection) startOutputTask() {
+	if o := &c.output; !c.isClosed && !o.hasQueuedTask && (o.isWritable() || o.findRunnableQueries() != nil) {
+		o.hasQueuedTask = true
+		c.set.startTask(c.outputTask)
 	}
 }
 
-// runNextQuery chooses its query only once it runs, and then starts the task for the next one. The values of the queries
-// that have ended meanwhile so keep further ones from starting.
-func (c *serverConnection) runNextQuery() {
+// runOutput runs the connection's queries, and then writes their replies together. Each query and each write may block, so
+// it first queues another task for the remaining work, which otherwise finds none.
+func (c *serverConnection) runOutput() {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	o := &c.output
-	o.isStartingQuery = false
-	queries := o.findRunnableQueries()
-	if queries == nil {
-		c.mutex.Unlock()
-		return
+	o.hasQueuedTask = false
+	startedAt := c.server.getUptime()
+	for now := startedAt; !c.isClosed && (!o.hasQueuedTask || now-startedAt < outputQuantum); now = c.server.getUptime() {
+		queries := o.findRunnableQueries()
+		if o.isWritable() && o.batch.deferredAt == 0 {
+			o.batch.deferredAt = now
+		}
+		switch {
+		case o.isWritable() && (queries == nil || now-o.batch.deferredAt >= outputQuantum):
+			c.writeReplies()
+		case queries != nil:
+			c.runQuery(queries)
+		default:
+			return
+		}
 	}
+}
+
+// runQuery runs the first of queries. The caller holds c.mutex, which is released meanwhile.
+func (c *serverConnection) runQuery(queries *callQueue) {
+	o := &c.output
 	query, isRepeated := queries.popCall(), queries == &o.repeatedQueries
 	o.isRepeatingQuery = o.isRepeatingQuery || isRepeated
 	o.runningQueryCount++
 	if query.read.isAbandoned() {
 		query.result.Outcome, query.err = termraft.NotLeader, errAbandoned
 	}
-	c.startOutputTasks()
+	c.startOutputTask()
 	c.mutex.Unlock()
-	c.runQuery(query, isRepeated)
-}
-
-func (c *serverConnection) runQuery(query *serverCall, isRepeated bool) {
 	result := queryResult{query: query, reply: c.server.buildReply(query)}
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	o := &c.output
 	o.runningQueryCount--
 	if isRepeated {
 		o.isRepeatingQuery = false
@@ -183,7 +193,6 @@ func (c *serverConnection) runQuery(query *serverCall, isRepeated bool) {
 	} else if o.heldValues = append(o.heldValues, result); len(o.heldValues) == 1 {
 		o.heldTimer = time.AfterFunc(heldValueTimeout, c.dropHeldValues)
 	}
-	c.startOutputTasks()
 }
 
 // addQueryResult queues the reply to a query. The caller holds c.mutex.
@@ -218,30 +227,24 @@ func (c *serverConnection) dropHeldValues() {
 	o.heldValues = nil
 }
 
+// writeReplies writes the waiting replies. The caller holds c.mutex, which is released meanwhile.
 func (c *serverConnection) writeReplies() {
-	for batch := c.takeReplyBatch(); batch != nil; batch = c.takeReplyBatch() {
-		if err := c.writeReplyBatch(batch); err != nil {
-			c.closeWithError(err)
-			return
-		}
-		if max(cap(batch.calls), cap(batch.replies)) <= maxPooledReplies {
-			clear(batch.calls)
-			clear(batch.replies)
-			*batch = replyBatch{calls: batch.calls[:0], replies: batch.replies[:0], buffer: batch.buffer}
-			replyBatchPool.Put(batch)
-		}
-	}
-}
-
-// takeReplyBatch returns the waiting replies, or nil if the writer must end.
-func (c *serverConnection) takeReplyBatch() *replyBatch {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	batch := c.output.batch
-	c.output.batch, c.output.isWriting = nil, batch != nil
+	o := &c.output
+	batch := o.batch
+	o.batch, o.isWriting = nil, true
 	c.addHeldValues()
-	c.startOutputTasks()
-	return batch
+	c.startOutputTask()
+	c.mutex.Unlock()
+	if err := c.writeReplyBatch(batch); err != nil {
+		c.closeWithError(err)
+	} else if max(cap(batch.calls), cap(batch.replies)) <= maxPooledReplies {
+		clear(batch.calls)
+		clear(batch.replies)
+		*batch = replyBatch{calls: batch.calls[:0], replies: batch.replies[:0], buffer: batch.buffer}
+		replyBatchPool.Put(batch)
+	}
+	c.mutex.Lock()
+	o.isWriting = false
 }
 
 func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {
@@ -267,7 +270,7 @@ func (c *serverConnection) writeFrames(buffer []byte) ([]byte, error) {
 	c.writeSlot <- struct{}{}
 	defer func() { <-c.writeSlot }()
 	c.extendWriteDeadline()
-	defer func() { c.writtenAt.Store(int64(time.Since(c.server.startedAt))) }()
+	defer func() { c.writtenAt.Store(int64(c.server.getUptime())) }()
 	return flushBuffer(c.stream, buffer, c.extendWriteDeadline)
 }
 
