@@ -186,8 +186,10 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 		case connection.surplusCheckAt.IsZero():
 		case connection.isWaiting() || now.Before(connection.surplusCheckAt):
 			isUndecided = true
-		case c.isLeader(connection.endpoint) || c.isNeededByWatches(connection):
+		case c.isLeader(connection.endpoint):
 			connection.surplusCheckAt = time.Time{}
+		case c.isNeededByWatches(connection):
+			isUndecided = true
 		default:
 			c.closeConnection(connection, errSurplusConnection, now)
 		}

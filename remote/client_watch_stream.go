@@ -9,7 +9,11 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
 )
+
+// leaderAvoidanceTime is the time for which a watch does not return to a leader that has failed to serve it.
+const leaderAvoidanceTime = 30 * timing.ET
 
 var errWatchUnsupported = fmt.Errorf("%w: the host runs a release without watches", termraft.ErrNotWatchable)
 
@@ -20,8 +24,8 @@ type watchStream struct {
 	source     *endpoint
 	connection *clientConnection
 	id         uint64
-	// avoidsLeader says that the leader has failed to serve this watch, so that a move to it would be undone.
-	avoidsLeader bool
+	// avoidsLeaderUntil is set if the leader has failed to serve this watch, so that a move to it would be undone.
+	avoidsLeaderUntil time.Time
 	// hasCursor says that the caller has taken the whole state, which a move would otherwise restart.
 	hasCursor atomic.Bool
 	// payloads holds the encoded events that the caller has not taken. The watch's window bounds them.
@@ -38,7 +42,9 @@ func (c *Client) acceptStream(connection *clientConnection, call *call, reply *w
 	}
 	stream := call.stream
 	stream.source, stream.connection, stream.id = connection.endpoint, connection, reply.id
-	stream.avoidsLeader = call.route.leader != nil && (call.isExcluded(call.route.leader, call.excluded) || call.attemptCount > 1)
+	if call.route.leader != nil && (call.isExcluded(call.route.leader, call.excluded) || call.attemptCount > 1) {
+		stream.avoidsLeaderUntil = time.Now().Add(leaderAvoidanceTime.ToDuration(c.config.ElectionTimeout))
+	}
 	if connection.streams == nil {
 		connection.streams = map[uint64]*watchStream{}
 	}
@@ -151,12 +157,17 @@ func (c *Client) checkSilence(connection *clientConnection) {
 	}
 }
 
+// canMoveToLeader reports whether stream is on a follower, and could continue on an open connection to its group's leader.
+func (c *Client) canMoveToLeader(stream *watchStream) bool {
+	leader := c.routes[stream.group].leader
+	return leader != nil && leader != stream.source && leader.isReady() && leader.isHealthy && !leader.isSlow() &&
+		stream.hasCursor.Load() && !c.config.ReadFromAnyReplica && !time.Now().Before(stream.avoidsLeaderUntil)
+}
+
 // isNeededByWatches reports whether connection has a watch that cannot move to the connection of its group's leader.
 func (c *Client) isNeededByWatches(connection *clientConnection) bool {
 	for _, stream := range connection.streams {
-		leader := c.routes[stream.group].leader
-		if leader == nil || leader == connection.endpoint || !leader.isReady() || !leader.isHealthy || leader.isSlow() ||
-			stream.avoidsLeader || !stream.hasCursor.Load() || c.config.ReadFromAnyReplica {
+		if !c.canMoveToLeader(stream) {
 			return true
 		}
 	}
