@@ -118,6 +118,9 @@ func (w *clientWatch) yieldEvents(ctx context.Context, stream *watchStream, yiel
 			if w.request.cursor = event.Cursor; event.Kind != eventProgress && !yield(event, nil) {
 				return nil
 			}
+			if event.Kind == termraft.EventSynced {
+				w.client.moveToLeader(stream)
+			}
 			if takenBytes += getEventSize(&event); takenBytes >= watchWindowBytes/4 {
 				w.client.sendCredit(stream, takenBytes)
 				takenBytes = 0

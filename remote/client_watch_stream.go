@@ -3,6 +3,7 @@ package remote
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,10 @@ import (
 // leaderAvoidanceTime is the time for which a watch does not return to a leader that has failed to serve it.
 const leaderAvoidanceTime = 30 * timing.ET
 
-var errWatchUnsupported = fmt.Errorf("%w: the host runs a release without watches", termraft.ErrNotWatchable)
+var (
+	errWatchUnsupported = fmt.Errorf("%w: the host runs a release without watches", termraft.ErrNotWatchable)
+	errMovedToLeader    = errors.New("the watch continues on its group's leader")
+)
 
 // watchStream is a watch on one host. The client's mutex guards it.
 type watchStream struct {
@@ -162,6 +166,16 @@ func (c *Client) canMoveToLeader(stream *watchStream) bool {
 	leader := c.routes[stream.group].leader
 	return leader != nil && leader != stream.source && leader.isReady() && leader.isHealthy && !leader.isSlow() &&
 		stream.hasCursor.Load() && !c.config.ReadFromAnyReplica && !time.Now().Before(stream.avoidsLeaderUntil)
+}
+
+// moveToLeader ends stream if the watch can continue on its group's leader. Each watched replica makes read barriers, which
+// the watches of a group then share, and the leader is the first to apply an entry.
+func (c *Client) moveToLeader(stream *watchStream) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.canMoveToLeader(stream) {
+		stream.cancel(errMovedToLeader)
+	}
 }
 
 // isNeededByWatches reports whether connection has a watch that cannot move to the connection of its group's leader.
