@@ -25,8 +25,8 @@ const (
 	// recent barriers of the host have taken. Moving the watches of a host that is merely slow would only add to its load.
 	barrierInterval, barrierTimeout = timing.ET * 4 / 10, timing.ET / 2
 	slowCheckDecay                  = 0.98
-	// progressInterval is the time between two reports of a watch's cursor, which keep it within the events that hosts retain.
-	progressInterval = timing.ET
+	// progressInterval is the longest time between two reports of a watch's cursor, which keep it within the events that hosts retain.
+	progressInterval = 2 * timing.ET
 )
 
 var (
@@ -181,8 +181,9 @@ func (c *serverConnection) checkWatches(now time.Time, progressInterval time.Dur
 	defer c.mutex.Unlock()
 	watches := &c.watches
 	needsHeartbeat := now.Sub(c.server.startedAt)-time.Duration(c.writtenAt.Load()) >= watches.heartbeatInterval
-	// A report of progress replaces a heartbeat if it can.
-	if elapsed := now.Sub(watches.progressAt); elapsed >= progressInterval || needsHeartbeat && elapsed >= progressInterval-watches.heartbeatInterval {
+	// A report of progress replaces a heartbeat if it can. That of a single watch costs no more, so it replaces each.
+	elapsed := now.Sub(watches.progressAt)
+	if elapsed >= progressInterval || needsHeartbeat && (len(watches.byID) == 1 || elapsed >= progressInterval-watches.heartbeatInterval) {
 		watches.progressAt = now
 		for _, w := range watches.byID {
 			if w.credit > 0 && w.isSynced {
