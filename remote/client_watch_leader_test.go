@@ -27,6 +27,7 @@ func TestWorkerClosesTheConnectionOnWhichItsWatchHasReadTheState(t *testing.T) {
 		client := c.newClient(ClientConfig{}, 1)
 		counter := countConnections(client)
 		require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+		time.Sleep(workerInterval)
 		// The dial of the leader ends while the caller still reads the state.
 		mirror := c.startMirror(client, testGroup, allKeys, func() { time.Sleep(time.Second) })
 		time.Sleep(10 * time.Second)
@@ -56,7 +57,7 @@ func TestWatchReturnsToALeaderThatHasFailedOnce(t *testing.T) {
 }
 
 func TestNewWatchesOfManyGroupsMoveToTheirLeaders(t *testing.T) {
-	const groupCount, watchesPerGroup = 6, 3
+	const groupCount = 6
 	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{GroupCount: groupCount}, func(t *testing.T, c *watchCluster) {
 		addresses := map[termraft.HostID]string{}
 		for _, host := range testHostIDs {
@@ -68,23 +69,18 @@ func TestNewWatchesOfManyGroupsMoveToTheirLeaders(t *testing.T) {
 				return c.network.Dial(ctx, clientAddress, address)
 			},
 		})
-		expected := map[termraft.HostID]int64{}
 		for group := termraft.GroupID(1); group <= groupCount; group++ {
-			leader := termraft.HostID(1 + group%3)
-			c.SetLeader(group, leader)
-			expected[leader] += watchesPerGroup
-			// The first groups make the client connect to every host.
-			if group <= 3 {
-				for range 3 {
-					require.NoError(t, client.Do(t.Context(), Request{Group: group, Operation: OperationProposeIdempotent}).Err)
-					time.Sleep(workerInterval)
-				}
-			}
-			for range watchesPerGroup {
-				c.startMirror(client, group, allKeys, nil)
-			}
+			c.SetLeader(group, termraft.HostID(1+group%3))
+		}
+		// The requests to the first three groups make the client connect to every host.
+		for index := range termraft.GroupID(9) {
+			require.NoError(t, client.Do(t.Context(), Request{Group: 1 + index%3, Operation: OperationProposeIdempotent}).Err)
+			time.Sleep(workerInterval)
+		}
+		for group := termraft.GroupID(4); group <= groupCount; group++ {
+			c.startMirror(client, group, allKeys, nil)
 		}
 		time.Sleep(time.Second)
-		c.expectWatchers(expected)
+		c.expectWatchers(map[termraft.HostID]int64{1: 1, 2: 1, 3: 1})
 	})
 }

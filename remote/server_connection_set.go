@@ -38,7 +38,7 @@ func (s *Server) startConnectionSet() *connectionSet {
 	set := &connectionSet{
 		server: s, completions: termraft.NewCompletionQueue[*serverCall](),
 		connections: map[*serverConnection]struct{}{}, workerPool: newWorkerPool(),
-		watchMonitor: newWatchMonitor(s.electionTimeout),
+		watchMonitor: newWatchMonitor(s),
 	}
 	set.getPoller = sync.OnceValue(func() *listen.Poller { return s.startPoller(ctx) })
 	set.acquireSocket()
@@ -122,6 +122,7 @@ func (s *connectionSet) dispatchCompletions(ctx context.Context) {
 		if completions, err = s.completions.Receive(ctx, completions); err != nil {
 			return
 		}
+		s.watchMonitor.recordCompletions(completions)
 		for index := range completions {
 			completion := &completions[index]
 			call := completion.Tag

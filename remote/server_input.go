@@ -184,13 +184,14 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	c.inFlightCount.Add(1)
 	call, _ := serverCallPool.Get().(*serverCall)
 	call.connection, call.id, call.opcode, call.querier = c, request.id, request.opcode, replica.Querier
+	call.group, call.hasBarrier = replica.Group, request.options.minIndex == 0 || request.opcode.isProposal()
 	switch request.opcode {
 	case opcodeProposeIdempotent:
 		c.set.completions.Propose(group, request.data, call)
 	case opcodeProposeOnce:
 		c.set.completions.Add(group.ProposeOnceAsync(request.client, request.sequence, request.data), call)
 	default:
-		call.group, call.epoch = replica.Group, replica.Group.GetStateEpoch()
+		call.epoch = replica.Group.GetStateEpoch()
 		call.query = slices.Clone(request.data)
 		c.queryBytes.Add(int64(len(call.query)))
 		if request.opcode.isCancelable() {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -21,8 +22,8 @@ const (
 	// A check visits the connections in connectionShardCount parts, and waits for the next part's offset after maxBurstConnections. Their
 	// heartbeats would otherwise occupy all cores at once, ahead of the requests.
 	maxBurstConnections, connectionShardCount = 256, 20
-	// A watched replica begins a read barrier every barrierInterval, and is stale if that takes barrierTimeout, or twice as long as
-	// recent barriers of the host have taken. Moving the watches of a host that is merely slow would only add to its load.
+	// A watched replica begins a read barrier after barrierInterval without one, and is stale if that takes barrierTimeout, or twice as
+	// long as recent barriers of the host have taken. Moving the watches of a host that is merely slow would only add to its load.
 	barrierInterval, barrierTimeout = timing.ET * 4 / 10, timing.ET / 2
 	slowCheckDecay                  = 0.98
 	// progressInterval is the longest time between two reports of a watch's cursor, which keep it within the events that hosts retain.
@@ -36,8 +37,8 @@ var (
 
 // watchMonitor does the periodic work for the watches of one connectionSet. It has no timer while there is none.
 type watchMonitor struct {
-	electionTimeout time.Duration
-	wake            chan struct{}
+	server *Server
+	wake   chan struct{}
 
 	// slowCheckCount is a decaying maximum of the checks that a successful barrier has taken. Only runChecks uses it.
 	slowCheckCount float64
@@ -50,14 +51,17 @@ type watchMonitor struct {
 }
 
 type watchedGroup struct {
+	group   *termraft.Group
 	watches map[*serverWatch]struct{}
+	// confirmedAt is the start of the latest call that has shown the replica to be current, as a time since the server's start.
+	confirmedAt atomic.Int64
 	// barrier is nil once it has succeeded. Only runChecks uses it, and checkCount, which counts the checks since its start.
 	barrier    *termraft.Future
 	checkCount int
 }
 
-func newWatchMonitor(electionTimeout time.Duration) *watchMonitor {
-	m := &watchMonitor{electionTimeout: electionTimeout, wake: make(chan struct{}, 1), groups: map[*termraft.Group]*watchedGroup{}}
+func newWatchMonitor(server *Server) *watchMonitor {
+	m := &watchMonitor{server: server, wake: make(chan struct{}, 1), groups: map[*termraft.Group]*watchedGroup{}}
 	for index := range m.connections {
 		m.connections[index] = map[*serverConnection]int{}
 	}
@@ -72,7 +76,7 @@ func (m *watchMonitor) addWatch(w *serverWatch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.groups[w.group] == nil {
-		m.groups[w.group] = &watchedGroup{watches: map[*serverWatch]struct{}{}}
+		m.groups[w.group] = &watchedGroup{group: w.group, watches: map[*serverWatch]struct{}{}}
 	}
 	m.groups[w.group].watches[w] = struct{}{}
 	m.getShard(w.connection)[w.connection]++
@@ -94,10 +98,25 @@ func (m *watchMonitor) removeWatch(w *serverWatch) {
 	}
 }
 
+// recordCompletions lets the calls of clients stand in for the barriers of their replicas.
+func (m *watchMonitor) recordCompletions(completions []termraft.Completion[*serverCall]) {
+	now := m.server.getUptime()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index := range completions {
+		completion := &completions[index]
+		if watched := m.groups[completion.Tag.group]; watched != nil && completion.Err == nil && completion.Tag.hasBarrier {
+			watched.confirmedAt.Store(max(watched.confirmedAt.Load(), int64(now-completion.Duration)))
+		}
+	}
+}
+
 func (m *watchMonitor) runChecks(ctx context.Context) {
+	var groups []*watchedGroup
 	for ctx.Err() == nil {
+		clear(groups)
 		m.mutex.Lock()
-		groups := maps.Clone(m.groups)
+		groups = slices.AppendSeq(groups[:0], maps.Values(m.groups))
 		m.mutex.Unlock()
 		if len(groups) == 0 {
 			select {
@@ -106,8 +125,9 @@ func (m *watchMonitor) runChecks(ctx context.Context) {
 			}
 			continue
 		}
-		for group, watched := range groups {
-			if err := m.checkFreshness(watched, group); err != nil {
+		now := m.server.getUptime()
+		for _, watched := range groups {
+			if err := m.checkFreshness(watched, now); err != nil {
 				m.endWatches(watched, err)
 			}
 		}
@@ -118,7 +138,7 @@ func (m *watchMonitor) runChecks(ctx context.Context) {
 
 // checkConnections takes one watchCheckInterval. A connection has the same offset in each.
 func (m *watchMonitor) checkConnections(ctx context.Context) {
-	startedAt, interval := time.Now(), watchCheckInterval.ToDuration(m.electionTimeout)
+	startedAt, interval := time.Now(), watchCheckInterval.ToDuration(m.server.electionTimeout)
 	var connections []*serverConnection
 	burstLength := 0
 	for index := range m.connections {
@@ -131,7 +151,7 @@ func (m *watchMonitor) checkConnections(ctx context.Context) {
 		m.mutex.Unlock()
 		now := time.Now()
 		for _, c := range connections {
-			c.checkWatches(now, progressInterval.ToDuration(m.electionTimeout))
+			c.checkWatches(now, progressInterval.ToDuration(m.server.electionTimeout))
 		}
 		burstLength += len(connections)
 	}
@@ -141,7 +161,7 @@ func (m *watchMonitor) checkConnections(ctx context.Context) {
 
 // checkFreshness returns an error if the replica may lack events that have committed more than an election timeout ago. It
 // counts checks instead of reading the clock, so a pause of this process is one check.
-func (m *watchMonitor) checkFreshness(g *watchedGroup, group *termraft.Group) error {
+func (m *watchMonitor) checkFreshness(g *watchedGroup, now time.Duration) error {
 	g.checkCount++
 	if g.barrier != nil {
 		select {
@@ -158,8 +178,10 @@ func (m *watchMonitor) checkFreshness(g *watchedGroup, group *termraft.Group) er
 			}
 		}
 	}
-	if g.barrier == nil && g.checkCount >= int(barrierInterval/watchCheckInterval) {
-		g.barrier, g.checkCount = group.WithOptions(termraft.CallOptions{Priority: termraft.PriorityHigh}).ReadBarrierAsync(), 0
+	// The next check would be too late for a call that began barrierInterval before it.
+	isConfirmed := now-time.Duration(g.confirmedAt.Load()) < (barrierInterval - watchCheckInterval).ToDuration(m.server.electionTimeout)
+	if g.barrier == nil && g.checkCount >= int(barrierInterval/watchCheckInterval) && !isConfirmed {
+		g.barrier, g.checkCount = g.group.WithOptions(termraft.CallOptions{Priority: termraft.PriorityHigh}).ReadBarrierAsync(), 0
 	}
 	return nil
 }
