@@ -44,6 +44,8 @@ type flusher struct {
 	// startedPosition is writtenPosition at the start of the last flush. estimatedPosition follows all flushes.
 	startedPosition, estimatedPosition atomic.Uint64
 	progress                           flushProgress
+	// flushCount grows after reads see the tables of a flush, and before its callers return.
+	flushCount atomic.Uint64
 	// flushEnded is closed at the end of the flush in progress, and nil without one.
 	flushEnded    atomic.Pointer[chan struct{}]
 	sublevelCount atomic.Int32
@@ -275,6 +277,7 @@ func (f *flusher) addHandlers(listener *pebble.EventListener) {
 
 // handleFlushEnd also gets an error for a flush without output, after which flushUntil resets failedFlushCount.
 func (f *flusher) handleFlushEnd(tables []pebble.TableInfo, err error) {
+	f.flushCount.Add(1)
 	if ended := f.flushEnded.Swap(nil); ended != nil {
 		close(*ended)
 	}

@@ -20,12 +20,16 @@ type Store struct {
 	// historyTag goes into the markers of the next batches.
 	historyTag string
 	// isApplying stays set after an ApplyBatch that has failed. lastChangeCount is changeCount after the last other one.
-	isApplying      bool
-	lastChangeCount uint64
+	isApplying       bool
+	lastChangeCount  uint64
+	lastDurableIndex durableIndex
 
 	// isPartial, which readMutex guards, keeps readers away from a half restored state.
 	isPartial bool
 }
+
+// durableIndex is the applied index that the tables had after flushCount flushes, and during cacheEpoch.
+type durableIndex struct{ value, flushCount, cacheEpoch uint64 }
 
 var (
 	_ termraft.BatchApplier           = (*Store)(nil)
@@ -180,7 +184,7 @@ func (s *Store) SyncState() (index uint64, err error) {
 	if err := s.syncRequiredBatches(); err != nil {
 		return 0, err
 	}
-	index, err = s.readDurableIndex()
+	index, err = s.getDurableIndex()
 	d.reserve.refillFiles()
 	return index, errors.Join(err, d.checkFiles())
 }
@@ -190,6 +194,20 @@ func (s *Store) syncRequiredBatches() error {
 		return s.database.flusher.waitForFlush(s.requiredPosition)
 	}
 	return s.database.syncLog()
+}
+
+// getDurableIndex searches the tables only if they may have changed, since the host asks several times between two flushes.
+func (s *Store) getDurableIndex() (uint64, error) {
+	// A new epoch follows each excision.
+	current := durableIndex{flushCount: s.database.flusher.flushCount.Load(), cacheEpoch: s.cacheEpoch.Load(), value: s.lastDurableIndex.value}
+	if current == s.lastDurableIndex && s.database.settings.DisableWAL {
+		return current.value, nil
+	}
+	var err error
+	if current.value, err = s.readDurableIndex(); err == nil {
+		s.lastDurableIndex = current
+	}
+	return current.value, err
 }
 
 func (s *Store) readDurableIndex() (index uint64, err error) {
