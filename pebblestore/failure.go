@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lorimer-scheduling/termraft/internal/arraypool"
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 )
 
@@ -161,18 +162,21 @@ func (f watchedFile) checkResult(err error) error {
 	return err
 }
 
-// writeBuffers holds the copies that Write passes on.
-var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// maxCopyBytes keeps the copies that Write passes on in the processor's cache.
+const maxCopyBytes = 256 << 10
 
 // Write implements io.Writer. Each attempt gets a copy of data, because a pebblevfs.File may modify its argument.
 func (f watchedFile) Write(data []byte) (totalCount int, err error) {
-	buffer := writeBuffers.Get().(*[]byte)
-	defer writeBuffers.Put(buffer)
+	buffer := arraypool.Borrow(min(len(data), maxCopyBytes))
+	defer arraypool.Return(buffer)
 	err = f.runWrite(func() error {
-		*buffer = append((*buffer)[:0], data[totalCount:]...)
-		count, err := f.File.Write(*buffer)
-		totalCount += count
-		return err
+		for chunk := range slices.Chunk(data[totalCount:], maxCopyBytes) {
+			count, err := f.File.Write(append(*buffer, chunk...))
+			if totalCount += count; err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 	return totalCount, err
 }

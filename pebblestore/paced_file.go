@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
@@ -9,6 +10,9 @@ import (
 
 // maxUnpacedBytes is the size of a last piece, such as the whole table of a label, that needs no slot of the budget.
 const maxUnpacedBytes = 8 << 10
+
+// maxSmallFileBytes is the size from which a buffer gets the capacity for a whole piece.
+const maxSmallFileBytes = 64 << 10
 
 // pieceBuffers spares the many small files of a rebuild the growth of their buffers.
 var pieceBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -37,6 +41,9 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 	}
 	if f.buffer == nil {
 		f.buffer = (*pieceBuffers.Get().(*[]byte))[:0]
+	}
+	if length := len(f.buffer) + len(data); length > max(cap(f.buffer), maxSmallFileBytes) { // append would allocate five times as much
+		f.buffer = slices.Grow(f.buffer, max(f.pieceBytes-len(f.buffer), 0)+2*len(data))
 	}
 	if f.buffer = append(f.buffer, data...); len(f.buffer) >= f.pieceBytes {
 		f.startPiece(f.File.SyncData)
