@@ -55,7 +55,7 @@ type flusher struct {
 
 	// blockedCount counts the callers that wait for a flush or a compaction, with all stalled writes as one.
 	blockedCount, failedFlushCount, failedCompactionCount atomic.Int32
-	isSpaceScarce                                         atomic.Bool
+	isSpaceScarce, isHalfFree                             atomic.Bool
 
 	// ctx ends with the database's failure or with Close.
 	ctx    context.Context //nolint:containedctx // it is the lifetime of the flusher
@@ -217,7 +217,7 @@ func (f *flusher) getMinPieceBytes(category pebblevfs.DiskWriteCategory) int {
 	return int(min(max(urgency, 0), 1) * urgentPieceBytes)
 }
 
-// measureFreeBytes also sets isSpaceScarce. It returns a large number for a volume of unknown size.
+// measureFreeBytes also sets isSpaceScarce and isHalfFree. It returns a large number for a volume of unknown size.
 func (f *flusher) measureFreeBytes() uint64 {
 	d := f.database.directory
 	usage, err := d.fs.GetDiskUsage(d.path)
@@ -225,6 +225,7 @@ func (f *flusher) measureFreeBytes() uint64 {
 		return 1 << 62
 	}
 	f.isSpaceScarce.Store(usage.AvailBytes < usage.TotalBytes/scarceSpaceDivisor)
+	f.isHalfFree.Store(usage.AvailBytes > usage.TotalBytes/2)
 	return usage.AvailBytes
 }
 

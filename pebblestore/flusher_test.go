@@ -1,6 +1,7 @@
 package pebblestore_test
 
 import (
+	"bytes"
 	"flag"
 	"strings"
 	"sync"
@@ -159,5 +160,27 @@ func TestSlowFlushStallsNoWrite(t *testing.T) {
 		if stallCount.Load() > 0 {
 			t.Errorf("writes have stalled %d times, expected never", stallCount.Load())
 		}
+	})
+}
+
+func TestDurableIndexFollowsRestoresAndDeletionsBetweenFlushes(t *testing.T) {
+	small, large := encodeSnapshotOfValues(t, 3, 10), encodeSnapshotOfValues(t, 200, 2000)
+	runInBubble(t, func(t *testing.T) {
+		memory := newCrashableFS()
+		runSession(t, memory, func(database *pebblestore.Database) {
+			store := database.NewStore(1)
+			for _, step := range []struct {
+				snapshot []byte
+				index    uint64
+			}{{small, 3}, {large, 200}, {small, 3}, {nil, 0}} {
+				if step.snapshot == nil {
+					store.NewGroupConfig().OnDeleted()
+				} else {
+					require.NoError(t, store.Restore(bytes.NewReader(step.snapshot)))
+				}
+				expectSyncedIndex(t, memory, store, step.index)
+				expectSyncedIndex(t, memory, store, step.index)
+			}
+		})
 	})
 }

@@ -24,8 +24,8 @@ const (
 // keeps its space until one has merged it with its successor, and an excised one until one has replaced its table.
 type garbageCollector struct {
 	database *Database
-	// wasSpaceScarce is the result of the previous check.
-	wasSpaceScarce bool
+	// garbageRatio is that of the previous check.
+	garbageRatio float64
 }
 
 func (c *garbageCollector) runWorker(ctx context.Context) {
@@ -102,11 +102,12 @@ func (c *garbageCollector) collectGarbage(ctx context.Context) (err error) {
 	}
 	isBlocked := criteria.blocksRewrites && slices.ContainsFunc(slices.Concat(levels...), isVirtualWithBlobFiles)
 	isResumed := failure != nil && !isBlocked && failure.isRetryDue(metrics, freeBytes) && d.rewrites.failure.CompareAndSwap(failure, nil)
-	if isResumed || criteria.isSpaceScarce && !c.wasSpaceScarce {
+	garbageRatio := d.getGarbageRatio()
+	if isResumed || garbageRatio != c.garbageRatio {
 		// The end of a snapshot makes Pebble look for a compaction, and so read the new garbage ratio, without a write.
 		err = d.pebble.NewSnapshot().Close()
 	}
-	c.wasSpaceScarce = criteria.isSpaceScarce
+	c.garbageRatio = garbageRatio
 	if table := c.selectTable(levels, criteria, freeBytes); table != nil && d.flusher.hasSpaceForFlush() {
 		return errors.Join(err, c.compactTable(ctx, table))
 	}

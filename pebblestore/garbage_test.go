@@ -382,3 +382,36 @@ func TestCompactionsOfOverwrittenValuesStaySmallerThanAnEighthOfTheVolume(t *tes
 		}
 	})
 }
+
+func TestGarbageWaitsDuringWritesOnlyOnAHalfEmptyVolume(t *testing.T) {
+	for name, usedPercent := range map[string]int64{"ample space": 10, "less space": 70} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				var rewriteCount atomic.Int64
+				memory := newMemoryFS()
+				volume := &measuredVolume{FS: memory}
+				volume.capacityBytes.Store(1 << 20) // too little for a reserve
+				runSession(t, enableCompactions(volume, &rewriteCount), func(database *pebblestore.Database) {
+					const valueBytes = 20_000
+					volume.capacityBytes.Store(1 << 30)
+					writeSharedBlobFile(t, database, valueBytes)
+					time.Sleep(time.Minute)
+					volume.capacityBytes.Store(measurePath(memory, "database") * 100 / usedPercent)
+					rewriteCount.Store(0)
+					time.Sleep(2 * time.Second)
+					database.NewStore(2).NewGroupConfig().OnDeleted() // a third of the blob file
+					for range 60 {
+						appendValues(t, database.NewStore(4), 1, 10)
+						time.Sleep(time.Second)
+					}
+					if count := rewriteCount.Load(); (count == 0) != (usedPercent < 50) {
+						t.Errorf("%d rewrites have begun during the writes, with %d%% of the volume used", count, usedPercent)
+					}
+					volume.capacityBytes.Store(1 << 30)
+					time.Sleep(2 * time.Minute)
+					expectStoredBytes(t, memory, (2*sharedKeyCount+50)*valueBytes)
+				})
+			})
+		})
+	}
+}

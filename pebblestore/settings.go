@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -25,19 +26,27 @@ const (
 	// targetFileBytes includes the values in blob files.
 	targetFileBytes, minOpenFileCount, maxOpenFileCount = 32 << 20, 1000, 50_000
 	// maxSublevelCount leaves room for the small flushes of many labels.
-	maxSublevelCount   = 16
-	filterBitsPerKey   = 10
-	targetGarbageRatio = 0.25
+	maxSublevelCount = 16
+	filterBitsPerKey = 10
+
+	scarceGarbageRatio, targetGarbageRatio, busyGarbageRatio = 0.02, 0.25, 0.5
 )
 
 // getValueSeparation keeps large values in blob files, which a compaction does not rewrite. They are rewritten once a
 // fraction of their bytes is garbage, such as the values of a deleted group.
 func (d *Database) getValueSeparation() pebble.ValueSeparationPolicy {
-	policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: targetGarbageRatio}
-	if d.flusher.isSpaceScarce.Load() {
-		policy.TargetGarbageRatio = 0.02
+	return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 1 << 10, MaxBlobReferenceDepth: 100, TargetGarbageRatio: d.getGarbageRatio()}
+}
+
+// getGarbageRatio lets the rewrites wait during writes, which soon replace most of the values that they would copy.
+func (d *Database) getGarbageRatio() float64 {
+	switch f := d.flusher; {
+	case f.isSpaceScarce.Load():
+		return scarceGarbageRatio
+	case f.isHalfFree.Load() && time.Since(*f.lastFlushTime.Load()) < 2*flushInterval:
+		return busyGarbageRatio
 	}
-	return policy
+	return targetGarbageRatio
 }
 
 // scaleFileSizes makes the files smaller on a volume of less than 8 GiB, unless the program has chosen their size. A compaction
