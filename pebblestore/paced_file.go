@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 // maxUnpacedBytes is the size of a last piece, such as the whole table of a label, that needs no slot of the budget.
@@ -23,6 +25,7 @@ type pacedFile struct {
 	pebblevfs.File
 	database *Database
 	category pebblevfs.DiskWriteCategory
+	pacer    yield.Pacer
 
 	buffer, spareBuffer []byte
 	// pieceBytes is zero between two pieces.
@@ -36,6 +39,7 @@ type pacedFile struct {
 
 // Write implements io.Writer.
 func (f *pacedFile) Write(data []byte) (int, error) {
+	f.pacer.YieldIfDue() // Pebble's encoder waits meanwhile
 	if f.pieceBytes == 0 {
 		f.selectPieceSize()
 	}
