@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // journal/pebble-write-path.md has the gain of each of these settings.
@@ -31,6 +32,12 @@ const (
 
 	scarceGarbageRatio, targetGarbageRatio, busyGarbageRatio = 0.02, 0.25, 0.5
 )
+
+// osFS is the default filesystem. On Linux it replaces the syncs of Pebble's.
+type osFS struct{ pebblevfs.FS }
+
+// Unwrap implements pebblevfs.FS.
+func (fs osFS) Unwrap() pebblevfs.FS { return fs.FS }
 
 // getValueSeparation keeps large values in blob files, which a compaction does not rewrite. They are rewritten once a
 // fraction of their bytes is garbage, such as the values of a deleted group.
@@ -71,7 +78,7 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	// A flush beside a compaction takes two cores, so a host with few gets short flushes.
 	memtableBytes := min(memoryBytes/memtableDivisor, int64(runtime.GOMAXPROCS(0)-1)*minMemtableBytes, maxMemtableBytes)
 	settings = &pebble.Options{
-		Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
+		FS: osFS{pebblevfs.Default}, Logger: failureLogger{d}, Cleaner: nonRecyclingCleaner{}, FormatMajorVersion: formatVersion,
 		MemTableSize:          uint64(max(memtableBytes, minMemtableBytes)),
 		MaxOpenFiles:          int(min(max(readDescriptorLimit()/4, minOpenFileCount), maxOpenFileCount)),
 		L0StopWritesThreshold: maxSublevelCount,
@@ -89,6 +96,9 @@ func (d *Database) newSettings() (settings *pebble.Options, cacheBytes int64) {
 	settings.Experimental.ValueSeparationPolicy = d.getValueSeparation
 	if d.options.Configure != nil {
 		d.options.Configure(settings)
+	}
+	if _, isDefault := settings.FS.(osFS); isDefault {
+		settings.WithFSDefaults() // for EventListener.DiskSlow
 	}
 	settings.EnsureDefaults()
 	settings.Experimental.DisableIngestAsFlushable = func() bool { return true } // so that an ingestion is durable when it returns

@@ -54,25 +54,6 @@ func writeWithoutProcessor(descriptor int, data *byte, length int, offset int64)
 	return int(count), errno
 }
 
-func init() { syncDescriptor = syncWithoutProcessor }
-
-// syncWithoutProcessor calls fdatasync. Two syncs of snapshots would otherwise take both processors of a small host.
-func syncWithoutProcessor(descriptor int) error {
-	if errno := callSyncWithoutProcessor(descriptor); errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-//go:nosplit
-//go:norace
-func callSyncWithoutProcessor(descriptor int) syscall.Errno {
-	enterBlockingSystemCall()
-	_, _, errno := syscall.RawSyscall6(syscall.SYS_FDATASYNC, uintptr(descriptor), 0, 0, 0, 0, 0)
-	exitSystemCall()
-	return errno
-}
-
 // The runtime exports these two by name, and keeps their signatures: https://go.dev/issue/67401.
 
 //go:linkname enterBlockingSystemCall runtime.entersyscallblock

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lorimer-scheduling/termraft/internal/yield"
 )
 
 // canCopyBirthTime is false because Linux has no call that sets a birth time.
@@ -13,10 +15,7 @@ const canCopyBirthTime = false
 
 const errCorruptMetadata = unix.EUCLEAN
 
-// syncDescriptor is replaced where blocking_write.go is built.
-var syncDescriptor = unix.Fdatasync
-
-func (f osFile) Sync() error { return f.runSystemCall("fdatasync", syncDescriptor) }
+func (f osFile) Sync() error { return f.runSystemCall("fdatasync", yield.SyncDescriptor) }
 
 func (f osFile) allocateRange(offset, byteCount int64) error {
 	return f.runSystemCall("fallocate", func(descriptor int) error {
