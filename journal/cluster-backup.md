@@ -58,3 +58,24 @@ A backup of 100,000 almost empty groups on 20 hosts took 51 s for 8 MB. Each gro
 A batch holds the unchanged answers of single groups, so each copy still follows its own read barrier. Whatever a batch omits takes the earlier
 path: a large group, one without a leader, a blocked snapshot, a silent host. So do all groups before the finalization, with `AllowStale`, and in a
 backup of at most 64 groups. The copy of a database is never batched, because its log says nothing about its size; its probe is.
+
+## The latency beside it
+
+The batches of 20 hosts were decoded by 20 goroutines on the gatherer's two processors, so its loop and its log's writer waited for up to
+20 time slices. Runs on six cores of a busy machine, two for each row, of which the second finds the snapshots of the first. The changes are cumulative.
+
+| Change | p99, ms | Calm | Backup, s |
+|---|---|---|---|
+| None | 283, 409 | 7.4 | 4.3, 3.5 |
+| One batch is decoded at a time | 47, 23 | 6.5 | 4.8, 3.7 |
+| The loops [yield](background-cpu.md) | 16, 37 | 5.9 | 3.5, 2.8 |
+| Less garbage: no JSON decoder for each answer, and lists of their final size | 21, 32 | 9.4 | 3.8, 2.8 |
+| The same, with five times the load, which gives 1,500 samples instead of 300 | 75, 27 | 7.1 | 3.3, 2.8 |
+| At most 128 groups in unanswered batches, each for up to 10 ms | 11, 12; again 10, 8.5 | 6.0; 5.0 | 5.4, 3.2; 4.9, 3.1 |
+
+The third and fourth rows are within the noise. Their evidence is in the traces: the gatherer's loop waited for at most 12 ms instead of 19, and
+there were three collections instead of four. The guess was that the gatherer alone mattered. But every 1,024 groups, all sources woke, synced
+and answered at once.
+
+A limit of three open batches gave 14 and 9 ms too. It was rejected on paper: with 1,000 hosts a batch has one group, and a silent host would keep
+its slot for seconds. Over long links the chosen limit adds up to 80 ms for each 1,024 groups, which was not measured.
