@@ -17,7 +17,8 @@ func TestConditionsDelayEveryClass(t *testing.T) {
 	directory := t.TempDir()
 	defer printLogsOnFailure(t, directory)
 	s := parseScenario(t, formatScenario(4, objectFields+
-		`, "measure_stalls": true, "zones": 3, "zone_round_trip_ms": 30, "client_round_trip_ms": 40, "volume": {"sync_ms": 20}`))
+		`, "measure_stalls": true, "trace_stages": true,
+		"zones": 3, "zone_round_trip_ms": 30, "client_round_trip_ms": 40, "volume": {"sync_ms": 20}`))
 	summary, err := RunLocal(t.Context(), newOptions(s, directory, t.Output()))
 	if err != nil {
 		t.Fatal(err)
@@ -36,6 +37,17 @@ func TestConditionsDelayEveryClass(t *testing.T) {
 	}
 	if offered != result.Offered {
 		t.Errorf("the classes offered %d writes, expected the run's %d", offered, result.Offered)
+	}
+	for _, name := range []string{"generator", "volume", "zones", "clients"} {
+		if _, exists := result.Lateness[name]; !exists {
+			t.Errorf("the lateness is %v, expected the key %q", result.Lateness, name)
+		}
+	}
+	if stages := result.ProposalStages; stages == nil || stages.Median["log"] < 20 {
+		t.Errorf("the stages of the proposals are %+v, expected at least a sync in the median's log", stages)
+	}
+	if len(result.Hosts) != s.Hosts || len(result.Phases[0].Machines) != 1 {
+		t.Errorf("the hosts are %+v and the machines %+v, expected %d and 1", result.Hosts, result.Phases[0].Machines, s.Hosts)
 	}
 	if writtenBytes := result.Extras["volume_written_bytes"]; writtenBytes < 3*400*3200 {
 		t.Errorf("the volumes wrote %v bytes, expected at least 3 replicas of the objects", writtenBytes)

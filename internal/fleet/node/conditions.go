@@ -70,9 +70,12 @@ func (c *conditions) listExtras() []report.Extra {
 	}
 }
 
-// takeLateness returns the lateness of the emulated devices since the previous call.
+// takeLateness returns the lateness of the load generator and of the emulated devices since the previous call.
 func (n *node) takeLateness() report.Lateness {
 	lateness := report.Lateness{}
+	if n.driver != nil {
+		lateness["generator"] = n.driver.TakeLateness()
+	}
 	if n.volume != nil {
 		lateness["volume"] = n.volume.TakeLateness()
 	}

@@ -2,7 +2,7 @@ package report
 
 import "github.com/lorimer-scheduling/termraft/internal/testkit/histogram"
 
-// Lateness holds, by the name of an emulated device, the times by which its delays were too long.
+// Lateness holds, by the name of an emulated device or of the load generator, the times by which its delays were too long.
 type Lateness map[string]histogram.Histogram
 
 // PhaseLateness is the Lateness of one process in one phase.

@@ -57,7 +57,7 @@ type Figures struct {
 	// ProposalStages covers the library calls alone, as the hosts traced them.
 	ProposalStages *StageFigures `json:"proposal_stages_ms,omitempty"`
 	Hosts          []HostFigures `json:"hosts,omitempty"`
-	// Lateness has the times by which the delays of each kind of emulated device were too long.
+	// Lateness has the times by which the delays of the load generator, and of each kind of emulated device, were too long.
 	Lateness map[string]Latency `json:"emulation_lateness_ms,omitempty"`
 }
 

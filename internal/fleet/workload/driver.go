@@ -44,7 +44,8 @@ type Config struct {
 	Class int
 }
 
-// Driver sends a part of the scenario's load. Call its methods from one goroutine at a time, except GetStatistics.
+// Driver sends a part of the scenario's load. Call its methods from one goroutine at a time, except GetStatistics
+// and TakeLateness.
 type Driver struct {
 	scenario *scenario.Scenario
 	class    int

@@ -28,9 +28,10 @@ type counters struct {
 	deadWorkers, deadWorkersExpired        atomic.Int64
 	liveWorkersExpired, lateWorkersExpired atomic.Int64
 
-	mutex    sync.Mutex
-	offered  int64
-	lateness histogram.Histogram
+	mutex   sync.Mutex
+	offered int64
+	// recentLateness is the part of lateness since the last TakeLateness.
+	lateness, recentLateness histogram.Histogram
 }
 
 func (c *counters) recordArrivals(arrivals []load.Arrival, now time.Duration) {
@@ -38,6 +39,7 @@ func (c *counters) recordArrivals(arrivals []load.Arrival, now time.Duration) {
 	defer c.mutex.Unlock()
 	for _, arrival := range arrivals {
 		c.lateness.AddRequest(now-arrival.At, true)
+		c.recentLateness.AddRequest(now-arrival.At, true)
 		if !arrival.IsRead {
 			c.offered++
 		}
@@ -55,4 +57,13 @@ func (d *Driver) GetStatistics() Statistics {
 		LiveWorkersExpired: c.liveWorkersExpired.Load(), LateWorkersExpired: c.lateWorkersExpired.Load(),
 		Lateness: c.lateness.Clone(), Watches: d.watchers.getStatistics(),
 	}
+}
+
+// TakeLateness returns the part of Statistics.Lateness since the previous call. It is safe for concurrent use.
+func (d *Driver) TakeLateness() (lateness histogram.Histogram) {
+	c := &d.counters
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	lateness, c.recentLateness = c.recentLateness, lateness
+	return lateness
 }

@@ -44,9 +44,8 @@ type Statistics struct {
 type Volume struct {
 	config Config
 	sleep  func(time.Duration)
-	// smallSyncSleep replaces sleep in a SyncWithoutProcessor of at most maxSmallSyncBytes.
-	smallSyncSleep    func(time.Duration)
-	maxSmallSyncBytes int64
+	// smallSyncSleep replaces sleep in a SyncWithoutProcessor of at most maxBlockingWriteBytes.
+	smallSyncSleep func(time.Duration)
 
 	mutex                         sync.Mutex
 	operationsFreeAt, bytesFreeAt time.Time
@@ -55,15 +54,12 @@ type Volume struct {
 
 // New returns an idle volume.
 func New(config Config) *Volume {
-	return &Volume{config: config, sleep: blockThread, smallSyncSleep: blockThreadWithoutProcessor, maxSmallSyncBytes: maxBlockingWriteBytes}
+	return &Volume{config: config, sleep: blockThread, smallSyncSleep: blockThreadWithoutProcessor}
 }
 
 // NewVirtual is New for testing/synctest, whose clock does not advance during a system call.
-func NewVirtual(config Config) *Volume { return &Volume{config: config, sleep: time.Sleep} }
-
-// SetSmallSyncSleep makes each sync of at most maxBytes wait by calling sleep. Call it before the volume is used.
-func (v *Volume) SetSmallSyncSleep(maxBytes int64, sleep func(time.Duration)) {
-	v.maxSmallSyncBytes, v.smallSyncSleep = maxBytes, sleep
+func NewVirtual(config Config) *Volume {
+	return &Volume{config: config, sleep: time.Sleep, smallSyncSleep: time.Sleep}
 }
 
 // GetStatistics returns the counts so far.
@@ -127,7 +123,7 @@ func (v *Volume) syncExtents(extents []extent, syncStorage func() error, release
 		byteCount += e.end - e.start
 	}
 	sleep := v.sleep
-	if releasesProcessor && v.smallSyncSleep != nil && byteCount <= v.maxSmallSyncBytes {
+	if releasesProcessor && byteCount <= maxBlockingWriteBytes {
 		sleep = v.smallSyncSleep
 	}
 	sleep(time.Until(endAt))
