@@ -8,7 +8,7 @@ type Volume struct {
 	MiBPerSecond int          `json:"mib_per_s,omitzero"`
 }
 
-const maxDelayMilliseconds = 10_000
+const maxDelayMilliseconds, maxWatchTimeoutMilliseconds = 10_000, 3_600_000
 
 func (s *Scenario) validateConditions(v *validator) {
 	requireRange(v, "volume.sync_ms", s.Volume.Sync, 0, maxDelayMilliseconds)

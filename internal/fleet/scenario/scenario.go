@@ -63,6 +63,7 @@ type Scenario struct {
 	ConnectsBeforeLoad bool         `json:"connect_before_load,omitzero"`
 	StartsAtOnce       bool         `json:"start_at_once,omitzero"`
 	HasWatches         bool         `json:"watches,omitzero"`
+	WatchTimeout       Milliseconds `json:"watch_timeout_ms,omitzero"`
 	Controllers        int          `json:"controllers,omitzero"`
 	Layout             Layout       `json:"layout,omitzero"`
 	ScatterWidth       int          `json:"scatter_width,omitzero"`

@@ -46,6 +46,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{`"election_timeout_ms": 0`, "election_timeout_ms is 0"},
 		{`"load": "remote"`, `load is "remote"`},
 		{`"scatter_width": 2`, "scatter_width is 2"},
+		{`"watch_timeout_ms": 5000`, "watch_timeout_ms is 5000: needs watches"},
 		{`"connect_gradually": true`, `connect_gradually is true: needs the load "workers"`},
 		{`"connect_before_load": true`, `connect_before_load is true: needs the load "workers"`},
 		{`"ballast_bytes": 4000000000`, "ballast_bytes is 4000000000"},

@@ -65,8 +65,11 @@ func (s *Scenario) validate() error {
 	v.require(!s.ConnectsGradually || s.Load == LoadWorkers, "connect_gradually", true, `needs the load "workers"`)
 	v.require(!s.ConnectsBeforeLoad || s.Load == LoadWorkers && !s.ConnectsGradually, "connect_before_load", true,
 		`needs the load "workers", without connect_gradually`)
-	_, hasUpgrade := s.FindUpgrade()
-	v.require(!s.HasWatches || s.ConnectsBeforeLoad && !hasUpgrade, "watches", true, "needs connect_before_load, and no upgrade")
+	v.require(!s.HasWatches || s.ConnectsBeforeLoad, "watches", true, "needs connect_before_load")
+	if s.WatchTimeout != 0 {
+		v.require(s.HasWatches, "watch_timeout_ms", s.WatchTimeout, "needs watches")
+		requireRange(v, "watch_timeout_ms", s.WatchTimeout, s.ElectionTimeout/2, maxWatchTimeoutMilliseconds)
+	}
 	v.require(s.Controllers == 0 || s.HasWatches, "controllers", s.Controllers, "needs watches")
 	requireRange(v, "controllers", s.Controllers, 0, 1000)
 	v.require(slices.Contains([]Layout{"", LayoutRing, LayoutPlanner}, s.Layout), "layout", s.Layout,

@@ -22,7 +22,7 @@ func NewClientDriver(config Config, clientConfig scheduler.ClientConfig, reportV
 	s.onDone, s.driver.sender = s.handleResponse, s
 	clientConfig.ElectionTimeout = config.Scenario.ElectionTimeout.Duration()
 	clientConfig.RetryTimeout = config.Scenario.GetRetryTimeout()
-	clientConfig.ReadFromAnyReplica = true
+	clientConfig.ReadFromAnyReplica, clientConfig.WatchTimeout = true, config.Scenario.WatchTimeout.Duration()
 	clientConfig.ObserveAttempt = func(attempt scheduler.Attempt) { s.handleAttempt(&attempt, nil) }
 	var err error
 	if config.Scenario.Load == scenario.LoadWorkers {
