@@ -48,3 +48,15 @@ which a busy process checks more often than it polls descriptors: it saves about
 - The p99 lateness inside a host is 0.5 to 2.8 ms with every timer, against a goal of 200 µs. It is presumably the wait
   for one of the two cores, which a request handler in that process would have too; this was not traced. Each report
   shows it as `generator_lateness_*_ms`.
+
+## Dividing a skewed load among machines
+
+Groups went to the client machines by index. With 3,000 groups and zipf 0.99 the hottest has 11% of the load, and its machine a sixth of the rest as well,
+so it saturated first. Within a machine, the processes took groups in rounds, which cannot even out such a group either.
+
+| Option | Result |
+|---|---|
+| Send a hot group's writes from several machines | Rejected. The checker orders requests by one machine's monotonic clock |
+| Send only its reads from other machines | Rejected. Those reads could not be checked against the writes |
+| **Each group, heaviest first, to the lightest machine, with equal numbers of groups** | Six machines have a sixth each, within 2%. The hottest group sets the limit from nine machines on |
+| **Several processes of one machine for a group above one process's share** | The checker already merged the processes of embedded load. Not for workers with watches, whose check is in one process |
