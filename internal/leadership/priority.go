@@ -160,7 +160,8 @@ func (s *PriorityTracker) Update(now time.Duration, sample *health.Sample) {
 	isDelayed := s.delayTest.addPeriod(delay, noise+waitsPerCommit*sample.Lateness, sample.Elapsed)
 	// The tests above discount the host's own lateness. If its peers freeze too, they all see silences.
 	isFreezingAlone := s.isFreezing && sample.UsualSilence < health.MinFreeze
-	isLate := s.frameWaitTest.addPeriod(wait.Count > 0 && computeExcess(wait.Own, wait.Peer, 0) > 0, sample.Elapsed)
+	// Peers whose loops have a queue would wait longer with this host's groups, so their wait counts as noise too.
+	isLate := s.frameWaitTest.addPeriod(wait.Count > 0 && computeExcess(wait.Own, wait.Peer, wait.Peer) > 0, sample.Elapsed)
 	apply := sample.ApplyTime
 	appliesSlowly := s.applyTest.addPeriod(apply.Count > 0 && apply.Own > slowApplyFactor*apply.Peer+minApplyGain, sample.Elapsed)
 	switch {

@@ -25,6 +25,9 @@ func TestHostIsSlowOnlyRelativeToItsPeers(t *testing.T) {
 		"late loop":          {health.Sample{Delay: compare(100, 1), Lateness: 20 * time.Millisecond}, never},
 		"equally long links": {health.Sample{LeastRoundTrip: compare(80, 60)}, never},
 		"negligible gain":    {health.Sample{LeastRoundTrip: compare(5, 1)}, never},
+		"long wait":          {health.Sample{FrameWait: compare(13, 1)}, 10},
+		"busy peers":         {health.Sample{FrameWait: compare(40, 15)}, never},
+		"outlier among busy": {health.Sample{FrameWait: compare(55, 7)}, 10},
 		"long links among busy hosts": {health.Sample{
 			LeastRoundTrip: compare(19, 4), Delay: compare(25, 10), PeerJitter: 5 * time.Millisecond,
 			Lateness: 5 * time.Millisecond,
