@@ -118,10 +118,13 @@ func (r *Replica) Evict(index uint64) {
 	r.log.evict(index)
 }
 
-// ExceedsEvictionThreshold reports whether entries should be evicted as soon as possible, not at the next housekeeping.
+// ExceedsEvictionThreshold reports whether entries should be evicted as soon as possible, not at the next housekeeping. The
+// host's threshold concerns only the replicas that hold more than an equal share of it, so that one with a blocked state
+// machine does not take the others off the fast path.
 func (r *Replica) ExceedsEvictionThreshold() bool {
 	e := r.environment
-	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > e.Limits.MemoryBytes/8
+	hostBytes := e.Limits.MemoryBytes / 8
+	return r.log.tailBytes > e.Limits.GroupWindowBytes || e.MemoryBytes > hostBytes && r.log.tailBytes > hostBytes/max(e.GroupCount, 1)
 }
 
 // Shrink frees the log's memory that has not been needed since the previous call.

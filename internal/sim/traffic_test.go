@@ -57,3 +57,19 @@ func TestOmittedTicksDoNotDelayTheRepairOfALostBatch(t *testing.T) {
 		s.waitForSuccess(proposal)
 	})
 }
+
+func TestBlockedStateMachineLeavesOtherGroupsOnTheFastPath(t *testing.T) {
+	settings := getBatchSettings(3)
+	settings.limits.MemoryBytes, settings.limits.SnapshotLogBytes = 40_000, 1<<30
+	runBatchScript(t, settings, func(s *script) {
+		s.getReplica(3).stuckUntil = s.now + 5*electionTimeout
+		for s.getStats(3).MemoryBytes.Load() <= int64(settings.limits.MemoryBytes/8) {
+			s.commitEntries(1, 4)
+		}
+		other := s.selectGroup(2)
+		other.commitBatches(3)
+		other.waitForSuccess(other.submitRead(3))
+		s.requireAlways(electionTimeout/2, "the other group is on the fast path", other.getRaft(3).IsOnFastPath)
+		s.require(s.getApplied(3) < s.getLastIndex(3), "the state machine is no longer blocked")
+	})
+}
