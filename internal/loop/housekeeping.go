@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
@@ -81,15 +82,18 @@ func (l *Loop) runHousekeeping() {
 		if !l.disk.isWriting() && !l.isWriteDue() {
 			count = max(count, housekeepingPerStep)
 		}
-		l.serveHousekeeping(min(waitingCount, max(count, 0)))
+		l.serveHousekeeping(min(waitingCount, max(count, 0)/prefetchChunkLength*prefetchChunkLength))
 	}
 }
 
 func (l *Loop) serveHousekeeping(count int) {
 	waiting := &l.housekeeping.waiting
-	for _, item := range waiting.GetItems()[:count] {
-		if r := item.replica; r.group != nil && (item.isDue || !r.isIdle || !l.finishTraffic(r)) {
-			l.maintainReplica(r)
+	for items := range slices.Chunk(waiting.GetItems()[:count], prefetchChunkLength) {
+		prefetchMaintenance(items)
+		for _, item := range items {
+			if r := item.replica; r.group != nil && (item.isDue || !r.isIdle || !l.finishTraffic(r)) {
+				l.maintainReplica(r)
+			}
 		}
 	}
 	waiting.Drop(count)

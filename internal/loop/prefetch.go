@@ -35,6 +35,61 @@ func (l *Loop) prefetchSubmissions(submissions []Submission) {
 	}
 }
 
+// prefetchChunkLength is the number of replicas that prefetchMaintenance loads at once. Together they fit the first-level cache.
+const prefetchChunkLength = 8
+
+// prefetchMaintenance precedes the housekeeping of items.
+func prefetchMaintenance(items []housekeepingItem) {
+	for _, item := range items {
+		if item.isDue {
+			prefetch.LoadValue(item.replica)
+		} else {
+			prefetch.LoadPrefix(item.replica, unsafe.Offsetof(item.replica.meter))
+		}
+	}
+	for _, item := range items {
+		prefetch.LoadValue(item.replica.group)
+		item.replica.raft.PrefetchReferences()
+	}
+	for _, item := range items {
+		if group := item.replica.group; group != nil {
+			prefetch.LoadValue(group.GetView())
+		}
+		item.replica.raft.PrefetchMembers()
+	}
+	for _, item := range items {
+		if group := item.replica.group; group != nil {
+			prefetch.LoadSlice(group.GetView().Progress)
+		}
+		item.replica.raft.PrefetchFollowers()
+	}
+}
+
+// prefetchTicks precedes tickReplica.
+func prefetchTicks(replicas []*replica) {
+	for _, r := range replicas {
+		if r.omittedTickCount == 0 {
+			prefetch.LoadPrefix(r, unsafe.Offsetof(r.calls))
+		}
+	}
+	for _, r := range replicas {
+		if r.omittedTickCount == 0 && r.group != nil {
+			prefetch.LoadValue(&r.group.RunningIndex)
+			r.raft.PrefetchReferences()
+		}
+	}
+	for _, r := range replicas {
+		if r.omittedTickCount == 0 && r.raft.IsLeader() {
+			r.raft.PrefetchMembers()
+		}
+	}
+	for _, r := range replicas {
+		if r.omittedTickCount == 0 {
+			r.raft.PrefetchFollowers()
+		}
+	}
+}
+
 // prefetchRecords implements raft.Environment.PrefetchRecords.
 func (l *Loop) prefetchRecords(records []raft.CommittedRecord) {
 	for _, record := range records {

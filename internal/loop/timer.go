@@ -140,13 +140,24 @@ func (l *Loop) tick() {
 	e.TickSharedLinks()
 	l.expireSlots()
 	l.sweepSleepers()
-	l.awake = slices.DeleteFunc(l.awake, func(r *replica) bool {
-		r.isListedAsAwake = r.group != nil && l.tickReplica(r)
-		return !r.isListedAsAwake
-	})
+	l.tickAwakeReplicas()
 	l.tickPeers()
 	l.shrinkApplyItems()
 	l.rebalance()
+}
+
+func (l *Loop) tickAwakeReplicas() {
+	awake := l.awake[:0]
+	for replicas := range slices.Chunk(l.awake, maxTicksPerRound*prefetchChunkLength) {
+		prefetchTicks(replicas)
+		for _, r := range replicas {
+			if r.isListedAsAwake = r.group != nil && l.tickReplica(r); r.isListedAsAwake {
+				awake = append(awake, r)
+			}
+		}
+	}
+	clear(l.awake[len(awake):])
+	l.awake = awake
 }
 
 // tickReplica is the part of a tick for r. It reports whether r stays awake.

@@ -22,6 +22,33 @@ func (r *Replica) PrefetchFastPath() {
 	}
 }
 
+// PrefetchReferences starts loading what the fields of r point to.
+func (r *Replica) PrefetchReferences() {
+	prefetch.LoadValue(r.membership)
+	prefetch.LoadValue(r.leadership)
+	prefetch.LoadSlice(r.links)
+	if r.isOnFastPath {
+		prefetch.LoadValue(r.getHotState())
+	}
+}
+
+// PrefetchMembers follows PrefetchReferences.
+func (r *Replica) PrefetchMembers() {
+	prefetch.LoadSlice(r.membership.Voters)
+	if r.leadership != nil {
+		prefetch.LoadSlice(r.leadership.followers)
+	}
+}
+
+// PrefetchFollowers follows PrefetchMembers.
+func (r *Replica) PrefetchFollowers() {
+	if r.leadership != nil {
+		for _, f := range r.leadership.followers {
+			prefetch.LoadValue(f)
+		}
+	}
+}
+
 // prefetchCommitted precedes the pass of commitRecords over b.
 func (e *Environment) prefetchCommitted(b *receivedBatch) {
 	x := &e.receiver
