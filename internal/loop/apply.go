@@ -60,12 +60,13 @@ func (l *Loop) observeApplied(r *replica) {
 // watchApply makes the apply worker report back if anything waits for it.
 func (l *Loop) watchApply(r *replica) {
 	a := &r.applier
-	isAwaited := r.raft.GetApplied() < a.dispatched && r.needsApplyProgress()
+	// The entries that a read waits for may yet bypass the replica, which causes no flush.
+	isAwaited := r.raft.GetApplied() < a.dispatched && r.needsApplyProgress() || r.hasCalls && r.calls.AwaitsIndex()
 	if isAwaited != a.isAwaited {
 		a.isAwaited = isAwaited
 		r.group.IsApplyAwaited.Store(isAwaited)
 		if isAwaited && r.group.AppliedIndex.Load() != r.raft.GetApplied() {
-			l.markDirty(r) // the worker finished before it could see the flag
+			l.markDirtyByTraffic(r) // the worker finished before it could see the flag
 		}
 	}
 }

@@ -170,7 +170,7 @@ func (l *Loop) flushReplica(r *replica) {
 		return
 	}
 	r.adoptBypassed()
-	if r.applier.isAwaited || r.hasCalls && r.calls.HasCommitted() {
+	if r.applier.isAwaited || r.hasCalls {
 		l.observeApplied(r)
 	}
 	if r.hasCalls {

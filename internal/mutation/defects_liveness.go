@@ -17,6 +17,7 @@ var livenessDefects = []defect{
 	{"read waits for an index that the next leader lacks", "proposal/read.go", "waiter.index = commit", ""},
 	{"repeated read avoids the leader's round", "proposal/read.go", "case isRepeated:", "case isRepeated && false:"},
 	// Traffic.
+	{"bypassed record ends no wait", "loop/apply.go", " || r.hasCalls && r.calls.AwaitsIndex()", ""},
 	{"traffic ends the idleness", "loop/traffic.go", "if r.isAsleep {", "if true {"},
 	{"finished traffic is not published", "loop/traffic.go", "r.publishCommit()", ""},
 	{"overdue record waits for omitted ticks", "loop/traffic.go", " || r.hasTraffic && r.raft.HasOverdueRecord()", ""},

@@ -72,10 +72,13 @@ func (t *Tracker) Stop() {
 // Resume must precede the first Submit after a period in which t held no call and was not flushed.
 func (t *Tracker) Resume() { t.proposals.examined = t.raft.GetCommit() }
 
-// AwaitsOtherEntries reports whether a call may depend on entries that this host has not proposed.
+// AwaitsOtherEntries reports whether a call may need a Flush when entries commit that this host has not proposed.
 func (t *Tracker) AwaitsOtherEntries() bool {
-	return t.CountRequests() > t.proposals.attempts.GetLength()+t.proposals.committed.GetLength()
+	return t.proposals.countPending()+t.proposals.delegatedEntries.GetLength()+t.operations.GetLength() > 0
 }
+
+// AwaitsIndex reports whether a read or another call waits until an index is applied.
+func (t *Tracker) AwaitsIndex() bool { return t.reads.waiters.GetLength() > 0 }
 
 // SkipEntries records that the committed entries since the last Flush, up to index, have passed ResolveBypassed.
 func (t *Tracker) SkipEntries(index uint64) { t.proposals.examined = index }
@@ -158,12 +161,9 @@ func (t *Tracker) releaseUpTo(applied uint64, isUpperBound bool) {
 // HasAttempts reports whether a proposal has been appended or forwarded, and is not known to be committed.
 func (t *Tracker) HasAttempts() bool { return t.proposals.attempts.GetLength() > 0 }
 
-// HasCommitted reports whether a committed proposal waits for HandleApplied.
-func (t *Tracker) HasCommitted() bool { return t.proposals.committed.GetLength() > 0 }
-
 // NeedsApplyProgress reports whether a call cannot proceed before the next HandleApplied.
 func (t *Tracker) NeedsApplyProgress() bool {
-	return t.reads.waiters.GetLength() > 0 || t.proposals.isBlocked
+	return t.AwaitsIndex() || t.proposals.isBlocked
 }
 
 // GetExaminedIndex returns the last index that ResolveAttempts has searched. It needs the later entries in memory.

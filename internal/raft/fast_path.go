@@ -34,7 +34,7 @@ type hotState struct {
 }
 
 // Bypass says which committed records may go straight to a state machine. Any but BypassNone requires that it has been
-// given every earlier entry, and that nothing waits for its progress.
+// given every earlier entry, and that no call needs a Flush at their commit.
 type Bypass uint8
 
 // The values of a Bypass.

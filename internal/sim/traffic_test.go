@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -55,6 +56,26 @@ func TestOmittedTicksDoNotDelayTheRepairOfALostBatch(t *testing.T) {
 		lost.stop()
 		s.waitUntil(electionTimeout/4, "the result", proposal.request.IsDone)
 		s.waitForSuccess(proposal)
+	})
+}
+
+func TestEntriesBypassAReplicaWithWaitingReads(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		const entryCount = 5
+		s.commitBatches(2)
+		s.runFor(commitDelay)
+		wait := s.getReplica(3).newCall(request.KindWaitApplied)
+		wait.request.Argument = s.getStreamedIndex(1) + entryCount
+		s.getReplica(3).submit(wait)
+		s.runFor(commitDelay)
+		previousCount := s.getBypassedCount()
+		for range entryCount {
+			s.commitEntries(1, 1)
+			s.runFor(commitDelay)
+		}
+		s.require(wait.request.IsDone(), "the wait has not ended")
+		count := s.getBypassedCount() - previousCount
+		s.require(count > 2*entryCount, "%d records bypass the logs, so none does on host 3", count)
 	})
 }
 
