@@ -39,6 +39,8 @@ type Balancer struct {
 	// changedAt is when hostCount last changed, or highestLoad by a whole group.
 	hostCount, highestLoad int
 	changedAt              time.Duration
+	// balancedAt is when the gap to the least loaded peer was last within the tolerance.
+	balancedAt time.Duration
 }
 
 // Plan limits the transfers of one tick.
@@ -66,7 +68,8 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 		total += peerLoad
 	}
 	hostCount := 1 + len(peerLoads)
-	tolerance := max(load-groupCount*IdleWeight, 0) / 4
+	trafficLoad := max(load-groupCount*IdleWeight, 0)
+	tolerance := trafficLoad / 4
 	if hostCount != b.hostCount || max(highest-b.highestLoad, b.highestLoad-highest) >= IdleWeight+tolerance {
 		b.hostCount, b.highestLoad, b.changedAt = hostCount, highest, now
 	}
@@ -75,9 +78,12 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 	plan := Plan{
 		load: load, budget: (1 + gap/16/IdleWeight) * IdleWeight, maxRecipientLoad: load, tolerance: tolerance / 2,
 	}
-	if gap < 2*IdleWeight+tolerance {
+	switch {
+	case gap < 2*IdleWeight+tolerance:
+		plan.budget, b.balancedAt = 0, now
+	case gap < 2*IdleWeight+trafficLoad && now-b.balancedAt < minGapAge.ToDuration(electionTimeout):
 		plan.budget = 0
-	} else if now-b.changedAt < electionTimeout {
+	case now-b.changedAt < electionTimeout:
 		// The mean is rounded up to a whole group, because no host counts a transfer in progress.
 		plan.maxRecipientLoad = (total + hostCount*IdleWeight - 1) / (hostCount * IdleWeight) * IdleWeight
 		plan.budget = min(plan.budget, load-plan.maxRecipientLoad)

@@ -59,3 +59,29 @@ func TestOverloadedHostMovesOneGroupInEachInterval(t *testing.T) {
 		t.Errorf("%d groups have moved in 9 election timeouts, expected 3", transferCount)
 	}
 }
+
+func TestBusyGroupMovesOthersOnlyIfItStays(t *testing.T) {
+	const groupCount, idleLoad, busyWeight = 300, 300 * IdleWeight, 9000
+	peerLoads := []int{idleLoad, idleLoad}
+	var balancer Balancer
+	now := time.Hour
+	hasBudgetAfter := func(duration time.Duration, load int) (hasBudget bool) {
+		for end := now + duration; now < end; now += time.Second / 10 {
+			plan := balancer.MakePlan(now, time.Second, groupCount, load, peerLoads)
+			hasBudget = hasBudget || plan.HasBudget()
+		}
+		return hasBudget
+	}
+	for range 10 {
+		if hasBudgetAfter(time.Second, idleLoad) || hasBudgetAfter(time.Second, idleLoad+busyWeight) {
+			t.Fatal("groups move for a busy group that stays for one election timeout")
+		}
+	}
+	if !hasBudgetAfter(2*time.Second, idleLoad+busyWeight) {
+		t.Error("no group moves for a busy group that stays for three election timeouts")
+	}
+	hasBudgetAfter(time.Second, idleLoad)
+	if peerLoads[0] = 0; !hasBudgetAfter(time.Second/10, idleLoad+busyWeight) {
+		t.Error("a peer without groups does not get any at once")
+	}
+}
