@@ -39,8 +39,9 @@ type Balancer struct {
 	// changedAt is when hostCount last changed, or highestLoad by a whole group.
 	hostCount, highestLoad int
 	changedAt              time.Duration
-	// balancedAt is when the gap to the least loaded peer was last within the tolerance.
-	balancedAt time.Duration
+	// balancedAt is when the gap to the least loaded peer was last within the tolerance, and gainedAt when groupCount last rose.
+	balancedAt, gainedAt time.Duration
+	groupCount           int
 }
 
 // Plan limits the transfers of one tick.
@@ -73,6 +74,10 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 	if hostCount != b.hostCount || max(highest-b.highestLoad, b.highestLoad-highest) >= IdleWeight+tolerance {
 		b.hostCount, b.highestLoad, b.changedAt = hostCount, highest, now
 	}
+	if groupCount > b.groupCount {
+		b.gainedAt = now
+	}
+	b.groupCount = groupCount
 	gap := load - lowest
 	// Transfers begin beyond the tolerance and aim for half of it, so that a drifting load causes few of them.
 	plan := Plan{
@@ -81,7 +86,7 @@ func (b *Balancer) MakePlan(now, electionTimeout time.Duration, groupCount, load
 	switch {
 	case gap < 2*IdleWeight+tolerance:
 		plan.budget, b.balancedAt = 0, now
-	case gap < 2*IdleWeight+trafficLoad && now-b.balancedAt < minGapAge.ToDuration(electionTimeout):
+	case gap < 2*IdleWeight+trafficLoad && now-min(b.balancedAt, b.gainedAt) < minGapAge.ToDuration(electionTimeout):
 		plan.budget = 0
 	case now-b.changedAt < electionTimeout:
 		// The mean is rounded up to a whole group, because no host counts a transfer in progress.

@@ -67,7 +67,7 @@ func TestBusyGroupMovesOthersOnlyIfItStays(t *testing.T) {
 	now := time.Hour
 	hasBudgetAfter := func(duration time.Duration, load int) (hasBudget bool) {
 		for end := now + duration; now < end; now += time.Second / 10 {
-			plan := balancer.MakePlan(now, time.Second, groupCount, load, peerLoads)
+			plan := balancer.MakePlan(now, time.Second, groupCount+(load-idleLoad)/busyWeight, load, peerLoads)
 			hasBudget = hasBudget || plan.HasBudget()
 		}
 		return hasBudget
