@@ -25,6 +25,17 @@ func TestRoundCostIgnoresJitterAndASlowMinority(t *testing.T) {
 	}
 }
 
+func TestNearestRoundTripIgnoresDistantAndUnmeasuredLinks(t *testing.T) {
+	monitor := NewMonitor(0, time.Second)
+	links := []*Link{{}, {}, {}, {}, {}}
+	for i, roundTrip := range []time.Duration{2 * time.Millisecond, 100 * time.Microsecond, 2 * time.Millisecond, 3 * time.Millisecond} {
+		links[i].lanes[wire.LaneData].roundTrips.add(roundTrip)
+	}
+	if nearest := monitor.TakeSample(time.Second, 0, 0, links).NearestRoundTrip; nearest != 100*time.Microsecond {
+		t.Errorf("NearestRoundTrip is %v, expected 100µs", nearest)
+	}
+}
+
 func TestRoundTripAcrossAPauseDelaysNoCampaignBeyondTheElectionTimeout(t *testing.T) {
 	monitor := NewMonitor(0, time.Second)
 	var link Link

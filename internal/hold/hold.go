@@ -32,7 +32,7 @@ type Load struct {
 	CallCount int
 	// RoundCost is the least duration of a round, not a mean. QueueDelay is that of a QueueMeter.
 	RoundCost, QueueDelay time.Duration
-	// RoundTrip is the least one to a majority.
+	// RoundTrip is the least one to the nearest peer.
 	RoundTrip time.Duration
 	// MaxInterval is the bound that the election timeout requires.
 	MaxInterval time.Duration
@@ -52,7 +52,8 @@ const (
 // ComputeHostInterval returns the least time from the start of a round to that of the next. It is zero for a lone call.
 //
 // A round trip bounds the CPU time of its packets, wherever on the machine that is spent, so rounds use a fixed share of
-// spareCores at most. See journal/two-clocks.md.
+// spareCores at most. The nearest peer gives the tightest bound: the rest of a longer round trip is distance. See
+// journal/two-clocks.md and journal/light-load.md.
 func ComputeHostInterval(load Load, spareCores float64) time.Duration {
 	spareCores = max(spareCores, minSpareCores)
 	packetInterval := float64(min(max(2*load.RoundTrip, minPacketInterval), MaxInterval)) / spareCores

@@ -65,7 +65,7 @@ func (l *Loop) reportDemand() {
 	l.output.Demand.CallCount = e.TakeCallCount()
 	l.output.Demand.RoundCost = min(l.monitor.GetSample().RoundCost, maxRoundCost.ToDuration(e.ElectionTimeout))
 	l.output.Demand.MaxInterval = 2 * maxRoundCost.ToDuration(e.ElectionTimeout)
-	l.output.Demand.RoundTrip = l.monitor.GetSample().UnloadedRoundTrip
+	l.output.Demand.RoundTrip = l.monitor.GetSample().NearestRoundTrip
 	l.output.Demand.QueueDelay = l.getQueueDelay()
 	for i := range l.output.Frames {
 		l.output.Demand.HasSentData = l.output.Demand.HasSentData || l.output.Frames[i].Lane == wire.LaneData
