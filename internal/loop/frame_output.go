@@ -33,7 +33,7 @@ func (l *Loop) finishFrames() {
 			continue
 		}
 		link.Queued = false
-		link.IsAwaited = false
+		link.IsAwaited, link.HasReadResult, link.SentRound = false, false, l.holds.round
 	}
 	e.Outgoing = held
 }

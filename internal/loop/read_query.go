@@ -1,9 +1,25 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
+
+// minReadQueryTimeout exceeds the usual delay of the threads' wake-ups in a round trip.
+const minReadQueryTimeout = 2 * time.Millisecond
+
+// tickReadQueries updates the measurements by which a query chooses its recipients, and expires old queries.
+func (l *Loop) tickReadQueries() {
+	e := &l.environment
+	for p := range l.peers.ListRecentPeers {
+		p.Link.RoundTrip = p.Health.GetRoundTrip()
+	}
+	timeout := 2 * (l.monitor.GetSample().HoldTime + l.getQueueDelay())
+	e.ReadQueryTimeout = min(max(timeout, minReadQueryTimeout), e.GetHeartbeatInterval())
+	e.ExpireReadQueries()
+}
 
 // handleReadQueryMessage processes the ReadQuery or the ReadAnswer in l.decoder.
 func (l *Loop) handleReadQueryMessage(from *raft.Link) {

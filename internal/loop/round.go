@@ -11,7 +11,7 @@ import (
 // Holds lets the work of several steps share one write, and one frame for each peer. To the protocol, a hold is a slower
 // disk or network. The driver must soon run a step without it.
 type Holds struct {
-	// Frames keeps the open batches, and the messages of the data lane.
+	// Frames keeps the open batches, and the messages of the data lane. See holdsData for the exceptions.
 	Frames bool
 	// Write starts no write.
 	Write bool
@@ -28,6 +28,8 @@ type Demand struct {
 type holdState struct {
 	Holds
 	framesSince, writeSince time.Duration
+	// round counts the steps that have not held their frames.
+	round uint64
 }
 
 // setHolds begins a step with holds. It measures those that end, so that admission does not take them for a queue.
@@ -35,7 +37,9 @@ func (l *Loop) setHolds(holds Holds) {
 	h := &l.holds
 	l.measureHold(h.Frames, holds.Frames, &h.framesSince)
 	l.measureHold(h.Write, holds.Write, &h.writeSince)
-	h.Holds = holds
+	if h.Holds = holds; !holds.Frames {
+		h.round++
+	}
 }
 
 func (l *Loop) measureHold(wasHeld, isHeld bool, since *time.Duration) {
@@ -47,10 +51,12 @@ func (l *Loop) measureHold(wasHeld, isHeld bool, since *time.Duration) {
 }
 
 // holdsData reports whether the data lane's messages to link wait for a later step. A full frame gains nothing by that,
-// and entries on the bulk lane would overtake the held ones before them.
+// and entries on the bulk lane would overtake the held ones before them. A read has been held on its own host already, so
+// its result leaves at once, unless the peer has had its frame of this round.
 func (l *Loop) holdsData(link *raft.Link) bool {
 	hasLargeFrame := len(link.Full[wire.LaneData])+len(link.Full[wire.LaneBulk])+len(link.Buffers[wire.LaneBulk]) > 0
-	return l.holds.Frames && !hasLargeFrame
+	isResultDue := link.HasReadResult && link.SentRound != l.holds.round
+	return l.holds.Frames && !hasLargeFrame && !isResultDue
 }
 
 // reportDemand sets Output.Demand and Output.IsWriteHeld. It follows finishFrames.

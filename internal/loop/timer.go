@@ -43,7 +43,7 @@ func (l *Loop) GetDeadline() time.Duration {
 		return deadline
 	}
 	if !l.holds.Frames {
-		deadline = min(deadline, t.noticeAt)
+		deadline = min(deadline, t.noticeAt, l.environment.GetReadQueryDeadline())
 	}
 	return min(deadline, t.elections.getDeadline(), t.linkCheckAt, l.environment.GetFastQuorumDeadline())
 }
@@ -135,7 +135,7 @@ func (l *Loop) tick() {
 	l.planHeartbeats()
 	l.dropStaleReads()
 	e.TickBatches()
-	e.ExpireReadQueries()
+	l.tickReadQueries()
 	l.restartHousekeeping()
 	e.TickSharedLinks()
 	l.expireSlots()

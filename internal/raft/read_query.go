@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/fifo"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // A read in term T needs two facts from after its arrival, in either order: the index of the leader of T, and a majority
-// of that leader's voters that is still in T. So the reading host, whether it leads or not, asks all voters at once, and
-// is done after one round trip. One query for each host carries the reads of all groups, and changes no state there.
+// of that leader's voters that is still in T. So the reading host, whether it leads or not, asks the leader and the nearest
+// other voters of a majority at once, and is done after one round trip. The remaining voters get the query only if those
+// answers are late. One query for each host carries the reads of all groups, and changes no state there.
 //
 // A read that a voter refuses, or that is repeated, takes the leader's round in read.go. See spec/query.pml and
 // journal/read-queries.md.
@@ -18,19 +20,28 @@ import (
 // maxReadsPerQuery bounds the size of a message.
 const maxReadsPerQuery = 1024
 
+// maxQueriedVoters is the number of bits in queriedRead.askedVoters.
+const maxQueriedVoters = 64
+
 // readQuerier holds the queries of a host until their reads are confirmed.
 type readQuerier struct {
 	open  *readQuery // nil unless a read has been added since the last SealReadQuery
 	sent  map[uint64]*readQuery
 	spare []*readQuery
-	// sentCount is the number of queries so far, and readCount that of the unconfirmed reads in open and sent.
+	// unextended lists the numbers of the queries that have not reached their extendAt, oldest first. Some are finished.
+	unextended fifo.Queue[uint64]
+	// sentCount counts the query numbers so far, and readCount the unconfirmed reads in open and sent.
 	sentCount uint64
 	readCount int
 	results   []byte // scratch space
 }
 
 type readQuery struct {
-	sentAt           time.Duration
+	// extendAt is the time from which the unconfirmed reads are sent to their remaining voters.
+	sentAt, extendAt time.Duration
+	// A query has two consecutive numbers: an even one for its first recipients, and an odd one for its extension.
+	// number is the latest that is in use.
+	number           uint64
 	reads            []queriedRead
 	recipients       []queryRecipient
 	unconfirmedCount int
@@ -38,6 +49,7 @@ type readQuery struct {
 
 type queryRecipient struct {
 	link   *Link // nil once it has answered
+	number uint64
 	checks []byte
 	// readIndexes holds the index in readQuery.reads of each check.
 	readIndexes []int32
@@ -50,7 +62,9 @@ type queriedRead struct {
 	ConfirmedRead
 	// missingCount is the number of voters that the majority still lacks.
 	missingCount int
-	hasFallback  bool
+	// askedVoters has a bit for each index of membership.Voters that is this replica or has a check.
+	askedVoters uint64
+	hasFallback bool
 }
 
 // QueryRead is RequestRead in one round trip, where the state of the group allows that.
@@ -63,26 +77,25 @@ func (r *Replica) QueryRead(id wire.AttemptID) {
 	x := &e.querier
 	if x.open == nil {
 		x.open = takeSpare(&x.spare)
+		x.sentCount += 2
+		x.open.number = (uint64(e.Boot) + x.sentCount) &^ 1
 	}
 	q := x.open
-	read := queriedRead{
+	q.reads = append(q.reads, queriedRead{
 		replica: r, membership: r.membership, ConfirmedRead: ConfirmedRead{ID: id, Term: r.state.Term},
 		missingCount: len(r.membership.Voters)/2 + 1,
-	}
+	})
+	read := &q.reads[len(q.reads)-1]
 	if r.leadership != nil {
 		read.Index = r.getReadIndex()
 	}
-	for _, voter := range r.membership.Voters {
+	for i, voter := range r.membership.Voters {
 		if voter == r.getSelf() {
 			read.missingCount--
-		} else if link := r.findAnsweringLink(voter.Host); link != nil {
-			q.addCheck(link, wire.TermCheck{
-				Group: r.group, Term: r.state.Term, MembershipIndex: r.membership.Position.Index,
-				Voter: uint64(voter.Replica) ^ r.lineage,
-			})
+			read.askedVoters |= 1 << i
 		}
 	}
-	q.reads = append(q.reads, read)
+	q.askVoters(len(q.reads)-1, read.missingCount)
 	x.readCount++
 	r.AwaitLeader()
 	if len(q.reads) == maxReadsPerQuery {
@@ -95,7 +108,7 @@ func (r *Replica) canQueryRead() bool {
 	if !e.IsProtocol6Finalized || e.querier.readCount >= e.Limits.QueriedReadCount || len(m.Voters) < 2 || !r.hasSettledMembership() {
 		return false
 	}
-	if r.leadership == nil && (r.isLeaderSuspected() || findHost(m.Voters, r.following.leaderHost) < 0) {
+	if len(m.Voters) > maxQueriedVoters || r.leadership == nil && (r.isLeaderSuspected() || findHost(m.Voters, r.following.leaderHost) < 0) {
 		return false
 	}
 	answeringCount := 0
@@ -127,27 +140,68 @@ func (r *Replica) findAnsweringLink(host wire.HostID) *Link {
 // getReadIndex returns the last entry that may have a result. The replica must have committed an entry as the leader.
 func (r *Replica) getReadIndex() uint64 { return max(r.commit, r.leadership.reads.exposed) }
 
-// addCheck adds check for the read that is appended next.
-func (q *readQuery) addCheck(link *Link, check wire.TermCheck) {
-	i := q.findRecipient(link)
+// askVoters adds checks of the read at readIndex for up to count further voters: the leader first, and then the nearest.
+func (q *readQuery) askVoters(readIndex, count int) {
+	read := &q.reads[readIndex]
+	r := read.replica
+	for range count {
+		var nearest *Link
+		var nearestIndex int
+		for i, voter := range read.membership.Voters {
+			if read.askedVoters&(1<<i) != 0 {
+				continue
+			}
+			if link := r.findAnsweringLink(voter.Host); link != nil && (nearest == nil || r.isAskedBefore(link, nearest)) {
+				nearest, nearestIndex = link, i
+			}
+		}
+		if nearest == nil {
+			return
+		}
+		read.askedVoters |= 1 << nearestIndex
+		q.addCheck(nearest, readIndex, wire.TermCheck{
+			Group: r.group, Term: read.Term, MembershipIndex: read.membership.Position.Index,
+			Voter: uint64(read.membership.Voters[nearestIndex].Replica) ^ r.lineage,
+		})
+	}
+}
+
+func (r *Replica) isAskedBefore(a, b *Link) bool {
+	if leader := r.following.leader; a == leader || b == leader {
+		return a == leader
+	}
+	return a.RoundTrip < b.RoundTrip
+}
+
+func (q *readQuery) addCheck(link *Link, readIndex int, check wire.TermCheck) {
+	i := q.findRecipient(link, q.number)
 	if i < 0 {
 		i = len(q.recipients)
 		q.recipients = slices.Grow(q.recipients, 1)[:i+1] // reuses the buffers of an earlier query
 		reused := &q.recipients[i]
-		*reused = queryRecipient{link: link, checks: reused.checks[:0], readIndexes: reused.readIndexes[:0]}
+		*reused = queryRecipient{link: link, number: q.number, checks: reused.checks[:0], readIndexes: reused.readIndexes[:0]}
 	}
 	recipient := &q.recipients[i]
 	recipient.checks = check.AppendTo(recipient.checks)
-	recipient.readIndexes = append(recipient.readIndexes, int32(len(q.reads)))
+	recipient.readIndexes = append(recipient.readIndexes, int32(readIndex))
 }
 
-func (q *readQuery) findRecipient(link *Link) int {
-	return slices.IndexFunc(q.recipients, func(recipient queryRecipient) bool { return recipient.link == link })
+func (q *readQuery) findRecipient(link *Link, number uint64) int {
+	return slices.IndexFunc(q.recipients, func(recipient queryRecipient) bool {
+		return recipient.link == link && recipient.number == number
+	})
 }
 
-// SealReadQuery sends the checks of the reads since the previous call.
+// SealReadQuery sends the checks of the reads since the previous call, and extends the queries whose answers are late.
 func (e *Environment) SealReadQuery() {
 	x := &e.querier
+	for ; x.unextended.GetLength() > 0; x.unextended.Drop(1) {
+		if q := x.sent[x.unextended.GetItems()[0]]; q != nil && q.extendAt > e.Now {
+			break
+		} else if q != nil {
+			e.extendQuery(q)
+		}
+	}
 	q := x.open
 	if q == nil {
 		return
@@ -155,13 +209,43 @@ func (e *Environment) SealReadQuery() {
 	if x.sent == nil {
 		x.sent = map[uint64]*readQuery{}
 	}
-	x.sentCount++
-	number := uint64(e.Boot) + x.sentCount
-	x.sent[number], x.open = q, nil
+	x.sent[q.number], x.open = q, nil
+	x.unextended.Push(q.number)
 	q.sentAt, q.unconfirmedCount = e.Now, len(q.reads)
+	q.extendAt = e.Now + e.sendChecks(q) + e.ReadQueryTimeout
+}
+
+// sendChecks sends the checks that have the current number of q, and returns the longest round trip to their recipients.
+func (e *Environment) sendChecks(q *readQuery) (roundTrip time.Duration) {
 	for _, recipient := range q.recipients {
-		Send(e, recipient.link, wire.LaneData, &wire.Envelope{}, wire.ReadQuery{Number: number, Checks: recipient.checks})
+		if recipient.number == q.number {
+			Send(e, recipient.link, wire.LaneData, &wire.Envelope{}, wire.ReadQuery{Number: q.number, Checks: recipient.checks})
+			roundTrip = max(roundTrip, recipient.link.RoundTrip)
+		}
 	}
+	return roundTrip
+}
+
+// GetReadQueryDeadline returns the time at which SealReadQuery must extend a query, or Never.
+func (e *Environment) GetReadQueryDeadline() time.Duration {
+	x := &e.querier
+	for _, number := range x.unextended.GetItems() {
+		if q := x.sent[number]; q != nil {
+			return q.extendAt
+		}
+	}
+	return Never
+}
+
+// extendQuery asks the remaining voters of each read that lacks more than the leader's answer.
+func (e *Environment) extendQuery(q *readQuery) {
+	q.number++
+	for i := range q.reads {
+		if read := &q.reads[i]; read.replica != nil && (read.missingCount > 1 || read.Index != 0) {
+			q.askVoters(i, len(read.membership.Voters))
+		}
+	}
+	e.sendChecks(q)
 }
 
 // HandleReadQuery answers m. findReplica returns the running replica of a group, or nil. It reports false if m is malformed.
@@ -179,6 +263,7 @@ func (e *Environment) HandleReadQuery(from *Link, m wire.ReadQuery, findReplica 
 		results = result.AppendTo(results)
 	}
 	Send(e, from, wire.LaneData, &wire.Envelope{}, wire.ReadAnswer{Number: m.Number, Results: results})
+	from.HasReadResult = true
 	e.querier.results = results
 	return true
 }
@@ -207,11 +292,11 @@ func (r *Replica) checkTerm(from *Link, check *wire.TermCheck) wire.TermResult {
 // HandleReadAnswer counts the results in m. It reports false if m is malformed.
 func (e *Environment) HandleReadAnswer(from *Link, m wire.ReadAnswer) bool {
 	x := &e.querier
-	q := x.sent[m.Number]
-	if q == nil || q.findRecipient(from) < 0 {
+	q := x.sent[m.Number&^1]
+	if q == nil || q.findRecipient(from, m.Number) < 0 {
 		return true
 	}
-	recipient := &q.recipients[q.findRecipient(from)]
+	recipient := &q.recipients[q.findRecipient(from, m.Number)]
 	recipient.link = nil
 	d := wire.NewDecoder(m.Results)
 	for _, i := range recipient.readIndexes {
@@ -226,7 +311,7 @@ func (e *Environment) HandleReadAnswer(from *Link, m wire.ReadAnswer) bool {
 		}
 	}
 	if q.unconfirmedCount == 0 {
-		delete(x.sent, m.Number)
+		delete(x.sent, m.Number&^1)
 		q.reads, q.recipients = q.reads[:0], q.recipients[:0]
 		x.spare = append(x.spare, q)
 	}
@@ -280,6 +365,7 @@ func (e *Environment) ExpireReadQueries() {
 		return isExpired(q)
 	})
 	x.spare = slices.DeleteFunc(x.spare, isExpired)
+	x.unextended.Shrink()
 }
 
 // CountQueriedReads returns the number of read requests that wait for the answers to a query.

@@ -216,6 +216,7 @@ func (e *Environment) reportCommit(b *sentBatch) {
 		}
 	}
 	for i, link := range b.links {
+		link.HasReadResult = link.HasReadResult || b.number < link.awaitedBatchEnd
 		e.sendCommitReport(link, report, b.awaitedBy&(1<<i) != 0 || b.number < link.awaitedBatchEnd)
 	}
 	e.sender.excluded = report.Excluded

@@ -41,6 +41,8 @@ type host struct {
 	inboundBusyUntil      [wire.LaneCount]time.Duration
 	// extraApplyDelay prolongs each run of a state machine.
 	extraApplyDelay time.Duration
+	// holdsFrames makes every step hold its frames.
+	holdsFrames bool
 	// peers holds the addresses with which the next process is configured.
 	peers map[wire.HostID]string
 }
@@ -299,7 +301,7 @@ func (p *process) step() {
 		p.loop.GetStats().BusyNanoseconds.Add(uint64(w.settings.electionTimeout / 10))
 	}
 	// As in the engine's rounds, frames and writes sometimes wait while further input arrives.
-	p.stepInput.Holds, p.stepInput.MaxWritesInFlight = loop.Holds{}, w.settings.maxWritesInFlight
+	p.stepInput.Holds, p.stepInput.MaxWritesInFlight = loop.Holds{Frames: p.host.holdsFrames}, w.settings.maxWritesInFlight
 	if rate := w.settings.holdRate; rate > 0 {
 		p.stepInput.Holds = loop.Holds{Frames: w.drawChance(rate), Write: w.drawChance(rate)}
 	}

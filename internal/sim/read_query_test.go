@@ -44,7 +44,66 @@ func TestReadsOfAllGroupsShareOneRoundTrip(t *testing.T) {
 		queryCount := s.report.Counts["read query"]
 		s.waitForSuccess(s.submitRead(host), s.selectGroup(2).submitRead(host))
 		queryCount = s.report.Counts["read query"] - queryCount
-		s.require(queryCount == 4, "two reads sent %d queries, expected one for each other host", queryCount)
+		s.require(queryCount == 2, "two reads sent %d queries, expected one for each other host of a majority", queryCount)
+	})
+}
+
+func TestQueryGoesToTheLeaderAndTheNearestVoter(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		for _, host := range []wire.HostID{1, 3, 5} {
+			s.getHost(host).inboundBytesPerSecond = 100_000
+		}
+		s.runFor(10 * electionTimeout)
+		queries := s.holdFrames(func(m message) bool { return m.Kind == wire.KindReadQuery && (m.receiver == 3 || m.receiver == 5) })
+		defer queries.stop()
+		queryCount := s.report.Counts["read query"]
+		s.waitForSuccess(s.submitRead(2))
+		queryCount = s.report.Counts["read query"] - queryCount
+		s.require(queryCount == 2, "the read sent %d queries, expected those to hosts 1 and 4", queryCount)
+	})
+}
+
+var thirdVoters = map[string]wire.HostID{"host 3": 3, "host 4": 4, "host 5": 5}
+
+// listOtherHosts returns the hosts from first to 5, except for excluded.
+func listOtherHosts(first, excluded wire.HostID) (hosts []wire.HostID) {
+	for host := first; host <= 5; host++ {
+		if host != excluded {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func TestLateQueryIsExtendedToTheRemainingVoters(t *testing.T) {
+	runBatchVariants(t, getBatchSettings(5), thirdVoters, func(s *script, answering wire.HostID) {
+		defer s.forbidMessages(wire.KindReadRequest).stop()
+		for _, host := range []wire.HostID{1, 2} {
+			held := s.holdReadAnswers(host, listOtherHosts(3, answering)...)
+			s.waitUntil(commitDelay, "the result", s.submitRead(host).request.IsDone)
+			held.stop()
+		}
+	})
+}
+
+func TestExtendedQueryAsksNoVoterAgain(t *testing.T) {
+	runBatchVariants(t, getBatchSettings(5), thirdVoters, func(s *script, answering wire.HostID) {
+		defer s.holdReadAnswers(1, listOtherHosts(2, answering)...).stop()
+		s.requireNoResult(s.submitRead(1))
+	})
+}
+
+func TestHeldRoundReleasesOneReadAnswerForEachPeer(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		leader := s.getHost(1)
+		leader.process.step()
+		leader.process.step() // begins a round without a frame
+		leader.holdsFrames = true
+		s.waitUntil(commitDelay, "the first result", s.submitRead(2).request.IsDone)
+		second := s.submitRead(2)
+		s.requireNoResult(second)
+		leader.holdsFrames = false
+		s.waitUntil(commitDelay, "the second result", second.request.IsDone)
 	})
 }
 
@@ -111,9 +170,9 @@ func TestQueryCountsEachVoterOnce(t *testing.T) {
 
 func TestAnswerConfirmsOnlyItsOwnQuery(t *testing.T) {
 	runBatchScript(t, getBatchSettings(3), func(s *script) {
-		early := s.holdReadAnswers(1, 2)
-		s.waitForSuccess(s.submitRead(1))
+		early, first := s.holdReadAnswers(1, 2, 3), s.submitRead(1)
 		s.waitForFrames(early).stop()
+		s.waitForSuccess(first) // with the other voter's answer
 		defer s.replaceLeaderUnnoticed(1).stop()
 		defer s.holdReadAnswers(1, 2, 3).stop()
 		read := s.submitRead(1)
