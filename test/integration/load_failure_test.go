@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
@@ -230,6 +231,9 @@ func failWriteInFlight(t *testing.T, c *fixture, isKept bool) {
 		payloads = append(payloads, append([]byte(nil), payload...))
 		l.submit(term.ProposeAsync, payload)
 		clear(payload)
+		if !c.options.isRealTime {
+			synctest.Wait() // 64 polls would outlast the 60 ms after which the leader suspects host 2, and sends it nothing
+		}
 		c.WaitUntil("the loop has run", func() bool { return host.Stats().LoopSteps > stepCount })
 	}
 	failWrite()

@@ -21,6 +21,7 @@ func TestReadAtAnAppliedIndexEndsInTimeDuringARestore(t *testing.T) {
 			return nil
 		})
 		c.IsolateHost(3)
+		time.Sleep(10 * electionTimeout) // or an open connection would deliver the entries after the cut
 		c.commit(3, 8)
 		_, err := c.getReplica(1).Snapshot(t.Context())
 		requireNoError(t, err)
