@@ -61,7 +61,9 @@ func ComputeHostInterval(load Load, spareCores float64) time.Duration {
 	roundInterval := float64(2*load.RoundCost) / min(spareCores, 1)
 	longest := max(time.Duration(packetInterval), load.QueueDelay, spareInterval)
 	longest = min(longest, time.Duration(roundInterval), MaxInterval, load.MaxInterval)
-	if interval := scaleInterval(load.CallCount, longest, load.QueueDelay); interval >= minHostInterval {
+	// With several idle cores, the rounds are a small part of the packets that queue, and longer ones only add their wait.
+	backlogDelay := time.Duration(float64(load.QueueDelay) / max(spareCores, 1))
+	if interval := scaleInterval(load.CallCount, longest, backlogDelay); interval >= minHostInterval {
 		return interval
 	}
 	return 0

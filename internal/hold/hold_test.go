@@ -39,6 +39,8 @@ func TestHostIntervalFollowsPacketCostAndSpareCores(t *testing.T) {
 		"expensive packets, two cores": {Load{100, 2 * millisecond, 0, 3 * millisecond / 2, time.Second}, 1, MaxInterval},
 		"distant peers, spare cores":   {Load{100, 30 * millisecond, 0, 30 * millisecond, time.Second}, 6, millisecond / 2},
 		"queue in spite of idle cores": {Load{100, 2 * millisecond, millisecond, millisecond, time.Second}, 6, millisecond},
+		"backlog without idle cores":   {Load{50, 2 * millisecond, 4 * millisecond, millisecond, time.Second}, 0.25, 25 * millisecond / 2},
+		"backlog beside idle cores":    {Load{50, 2 * millisecond, 4 * millisecond, millisecond, time.Second}, 3, MaxInterval},
 		"many spare cores":             {Load{100, 2 * millisecond, 0, millisecond / 20, time.Second}, 30, spareInterval},
 		"short election timeout":       {Load{100, 2 * millisecond, 0, millisecond, millisecond}, 0, millisecond},
 		"too short for a timer":        {Load{2, millisecond / 10, 0, millisecond / 20, time.Second}, 30, 0},
