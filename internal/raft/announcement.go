@@ -178,12 +178,12 @@ func (r *Replica) findFollowerOn(link *Link) *follower {
 // isUpToDate is hasStoredLog for a follower that has also applied every entry.
 func (r *Replica) isUpToDate(f *follower) bool { return f.applied == r.log.last && r.hasStoredLog(f) }
 
-// hasStoredLog reports whether f supports the leader, and has reported that it has stored every entry.
+// hasStoredLog reports whether f supports the leader, and has reported that it has stored every entry and can apply.
 func (r *Replica) hasStoredLog(f *follower) bool {
 	// Only a response says whether an ineligible host can store a membership.
 	isStorageKnown := f.link.Priority != wire.PriorityIneligible || f.canStoreWhileIneligible
 	return f.isSupporting() && f.match == r.log.last && f.mode == modeReplicate &&
-		len(f.inflight) == 0 && !f.isDamaged && !f.link.Suspected && isStorageKnown
+		len(f.inflight) == 0 && f.canApply && !f.isDamaged && !f.link.Suspected && isStorageKnown
 }
 
 // CanSleep reports whether Tick has nothing to do until the replica gets a message, a call or a change of its hosts. With
@@ -225,7 +225,7 @@ func (r *Replica) CanOmitTicks() bool {
 	if r.leadership == nil {
 		return r.isSettledSupporter()
 	}
-	isAwaited := func(f *follower) bool { return f.isRemoved() || !f.canApply || f.behind || !r.hasStoredLog(f) }
+	isAwaited := func(f *follower) bool { return f.isRemoved() || f.behind || !r.hasStoredLog(f) }
 	return r.isFitToLead() && !r.needsAllHeartbeats() && !slices.ContainsFunc(r.leadership.followers, isAwaited)
 }
 

@@ -68,6 +68,16 @@ func TestIdleGroupSendsNothingAndKeepsItsLeader(t *testing.T) {
 	})
 }
 
+// The data lane can deliver an acknowledgement from before the follower's replay after its heartbeat response.
+func TestLeaderDoesNotSleepOnAnOutdatedCanApply(t *testing.T) {
+	runSleepScript(t, 3, func(s *script) {
+		sendMessage(s, 2, 1, wire.AppendResponse{Match: s.getLastIndex(2), Term: s.getRaft(2).GetTerm()})
+		s.waitUntil(commitDelay, "the outdated response", func() bool { return s.getRaft(1).IsFollowerUnableToApply(2) })
+		s.waitForSleep(s.addressBook...)
+		s.require(!s.getRaft(1).IsFollowerUnableToApply(2), "host 1 sleeps, and takes host 2 for unable to apply")
+	})
+}
+
 func TestCallsWakeAGroupAtOnce(t *testing.T) {
 	runSleepScript(t, 5, func(s *script) {
 		for _, host := range []wire.HostID{1, 2} {
