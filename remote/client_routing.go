@@ -201,6 +201,10 @@ func (c *Client) findUnreadyEndpoint(call *call, excluded *endpoint, hasSlowRepl
 	}
 	reason := dialForRequest
 	if hasSlowReplica || call.outstandingCount > 0 && excluded != nil && excluded.isHealthy {
+		// A call that has not yet taken as long as a recent one is no sign that another host would be faster.
+		if !hasSlowReplica && time.Since(call.startedAt) < c.monitor.recentLatency {
+			return nil
+		}
 		reason = dialForCopy
 	}
 	dialled := c.dialHealthyReplica(route, isAllowed, reason)
