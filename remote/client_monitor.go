@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
 )
 
 // The monitor counts its own checks instead of reading the clock, so a pause of the client's process is one check.
@@ -14,8 +15,10 @@ const (
 	stalledCheckLimit = checksPerElectionTimeout / 4
 	// maxStalledCheckLimit is what slow replies raise that to. A running host answers within it.
 	maxStalledCheckLimit = 2 * checksPerElectionTimeout
-	// latencyDecayCount is the number of quick replies after which a slow one has about a third of its weight.
-	latencyDecayCount = 8
+	// A slow reply has about a third of its weight after latencyDecayTime, but at least minLatencyDecayCount and at most
+	// maxLatencyDecayCount quick replies. A shorter memory misses the tail of slow hosts, and each miss costs a handshake.
+	minLatencyDecayCount, maxLatencyDecayCount = 8, 32
+	latencyDecayTime                           = 16 * timing.ET
 	// silentCheckLimit is the number of checks without any reply after which a connection is closed. A running host
 	// answers every request within two election timeouts.
 	silentCheckLimit = 3 * checksPerElectionTimeout
@@ -32,8 +35,9 @@ type monitor struct {
 	checks    checkCounter
 	// stride is the number of checks that the next tick stands for, and quietCount counts those since the last success.
 	stride, quietCount int
-	// recentLatency is a decaying maximum over the attempts that have completed calls.
+	// recentLatency is a decaying maximum over the attempts that have completed calls, of which the last did so at completedAt.
 	recentLatency time.Duration
+	completedAt   time.Time
 }
 
 func (c *Client) getMonitorInterval() time.Duration {
@@ -94,7 +98,9 @@ func (c *Client) setStride(stride int, now time.Time) {
 // recordCompletion notes the latency of the attempt that has completed a call.
 func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
 	m := &c.monitor
-	m.recentLatency = max(latency, m.recentLatency-m.recentLatency/latencyDecayCount)
+	decayCount := latencyDecayTime.ToDuration(c.config.ElectionTimeout) / max(now.Sub(m.completedAt), 1)
+	decayCount = min(max(decayCount, minLatencyDecayCount), maxLatencyDecayCount)
+	m.recentLatency, m.completedAt = max(latency, m.recentLatency-m.recentLatency/decayCount), now
 	if m.quietCount = 0; m.stride > 1 {
 		c.setStride(1, now)
 	}
