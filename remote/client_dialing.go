@@ -55,6 +55,26 @@ const (
 	dialForSpreading
 )
 
+// leaderTenure decides whether a group's leader is worth a dial. Any replica forwards a request at the cost of a round trip,
+// and a handshake costs as much CPU time as dozens of requests.
+type leaderTenure struct {
+	leader     termraft.HostID
+	term       uint64
+	observedAt time.Time
+	replyCount int
+	// isStable says that replies have shown this leader and term for an election timeout, or repliesPerDial times.
+	isStable bool
+}
+
+// recordReply takes a successful reply that names a leader.
+func (t *leaderTenure) recordReply(reply *wireReply, now time.Time, electionTimeout time.Duration) {
+	if reply.leader != t.leader || reply.Term > t.term {
+		*t = leaderTenure{leader: reply.leader, term: max(reply.Term, t.term), observedAt: now}
+	}
+	t.replyCount++
+	t.isStable = t.isStable || t.replyCount >= repliesPerDial || now.Sub(t.observedAt) >= electionTimeout
+}
+
 // scaleBackoff returns the delay for a client or a group in which callCount calls wait.
 func scaleBackoff(delay time.Duration, callCount int) time.Duration {
 	return delay / time.Duration(1+callCount/callsPerBackoffShare)

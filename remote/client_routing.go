@@ -47,6 +47,7 @@ type route struct {
 	cursor   int         // index in replicas of the next round-robin choice
 	// confirmedAt is the start of the latest attempt whose reply named leader.
 	confirmedAt time.Time
+	tenure      leaderTenure
 	// blocked holds the calls that found no replica that accepts connections, in order of arrival.
 	blocked           []*call
 	isListedAsBlocked bool // in Client.blockedRoutes
@@ -115,8 +116,10 @@ func (c *Client) updateRoute(route *route, source *endpoint, reply *wireReply, s
 		if reply.leader == 0 || sentAt.Before(route.confirmedAt) {
 			return
 		}
+		route.tenure.recordReply(reply, now, c.config.ElectionTimeout)
 		if route.confirmedAt.IsZero() {
 			c.addDialCredit(dialsPerRoute * repliesPerDial)
+			route.tenure.isStable = true
 		}
 		route.confirmedAt = sentAt
 		if route.leader == nil || route.leader.host != reply.leader {
@@ -180,7 +183,7 @@ func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 		case replica.isSlow():
 			slowReplica = replica
 		default:
-			if leader != nil && leader.connection == nil {
+			if leader != nil && leader.connection == nil && route.tenure.isStable {
 				c.dialReplica(route, leader, dialForLeader)
 			}
 			return replica
