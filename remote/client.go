@@ -87,6 +87,7 @@ type Client struct {
 	isSeekingSuccessor bool
 	inFlightCount      int
 	lastAttemptID      uint64
+	reviewCount        uint64     // of the calls of reviewAttempts
 	callbacks          []callback // run by unlockAndRunCallbacks
 }
 

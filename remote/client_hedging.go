@@ -90,7 +90,7 @@ func (c *Client) sendHedgedRequests() {
 			return
 		}
 		s.candidates.Drop(1)
-		if c.chooseNextAction(nil, first, now) != actionHedge {
+		if c.chooseNextAction(&review{now: now}, first) != actionHedge {
 			continue
 		}
 		if target := c.findHealthyEndpoint(call, call.firstTarget); target != nil {

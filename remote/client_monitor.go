@@ -113,6 +113,10 @@ func (c *Client) getStalledCheckLimit() int {
 	return min(max(int(2*c.monitor.recentLatency/c.getMonitorInterval()), stalledCheckLimit), maxStalledCheckLimit)
 }
 
+func (c *Client) getStallTimeout() time.Duration {
+	return time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval()
+}
+
 func (c *Client) isStalled(connection *clientConnection) bool {
 	return connection.stalledCheckCount > c.getStalledCheckLimit()
 }

@@ -21,9 +21,17 @@ const (
 	actionAbandon
 )
 
-// chooseNextAction changes nothing. connection is nil when the hedging timer asks.
-func (c *Client) chooseNextAction(connection *clientConnection, attempt pendingAttempt, now time.Time) nextAction {
-	call, stallTimeout := attempt.call, time.Duration(c.getStalledCheckLimit())*c.getMonitorInterval()
+// review holds what the attempts of one pass over a connection have in common. connection is nil when the hedging timer asks.
+type review struct {
+	connection   *clientConnection
+	isStalled    bool
+	stallTimeout time.Duration
+	now          time.Time
+}
+
+// chooseNextAction changes nothing.
+func (c *Client) chooseNextAction(r *review, attempt pendingAttempt) nextAction {
+	call, connection, stallTimeout, now := attempt.call, r.connection, r.stallTimeout, r.now
 	isOverdue := now.Sub(attempt.sentAt) >= stallTimeout
 	switch leader := call.getLeader(); {
 	case call.route == nil:
@@ -37,7 +45,7 @@ func (c *Client) chooseNextAction(connection *clientConnection, attempt pendingA
 			return actionHedge
 		}
 	case c.mayBeTransferring(connection, call, now):
-	case c.isStalled(connection) || isOverdue && connection.isQueued(now):
+	case r.isStalled || isOverdue && connection.isQueued(now):
 		return actionFailOver
 	case !isOverdue:
 	case call.opcode.isRead() && call.outstandingCount < len(call.route.replicas) && connection.isStuck(attempt, stallTimeout):
@@ -59,18 +67,13 @@ func (call *call) getLeader() *endpoint {
 // reviewAttempts takes the next action for each attempt of connection. The first success of a call's attempts wins.
 func (c *Client) reviewAttempts(connection *clientConnection, now time.Time) {
 	var abandonedIDs []uint64
-	var unhealthyRoute *route // saves the search for each further request of a group that has nowhere to go
+	r := review{connection: connection, isStalled: c.isStalled(connection), stallTimeout: c.getStallTimeout(), now: now}
+	c.reviewCount++
 	for id, attempt := range connection.attempts {
-		switch call := attempt.call; c.chooseNextAction(connection, attempt, now) {
+		switch call := attempt.call; c.chooseNextAction(&r, attempt) {
 		case actionFailOver:
-			if call.route == unhealthyRoute {
-				continue
-			}
-			if target := c.findHealthyEndpoint(call, connection.endpoint); target == nil {
-				unhealthyRoute = call.route
-				c.locateGroup(call.route, nil, now)
-			} else if call.outstandingCount < max(len(call.route.replicas), 2) {
-				c.sendDuplicate(call, target, now)
+			if call.route.exhaustedReview != c.reviewCount && !c.failOver(call, connection.endpoint, now) {
+				call.route.exhaustedReview = c.reviewCount
 			}
 		case actionFollowLeader:
 			if leader := call.route.leader; leader.connection != nil || c.dialReplica(call.route, leader, dialForLeader) {
@@ -83,4 +86,16 @@ func (c *Client) reviewAttempts(connection *clientConnection, now time.Time) {
 	}
 	slices.Sort(abandonedIDs)
 	c.abandonAttempts(connection, abandonedIDs, now)
+}
+
+// failOver also sends call to a replica other than stalled, if it may. It returns false if no further call of the group may
+// follow in this review, which saves the search for each call of a backlog.
+func (c *Client) failOver(call *call, stalled *endpoint, now time.Time) (mayContinue bool) {
+	target := c.findHealthyEndpoint(call, stalled)
+	if target == nil {
+		c.locateGroup(call.route, nil, now)
+		return false
+	}
+	isFirstDuplicate := call.outstandingCount == 1
+	return call.outstandingCount >= max(len(call.route.replicas), 2) || c.sendDuplicate(call, target, now) || !isFirstDuplicate
 }

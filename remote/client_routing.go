@@ -53,9 +53,11 @@ type route struct {
 	isListedAsBlocked bool // in Client.blockedRoutes
 	window            window
 	retryBudget       retryBudget
-	sequencer         sequencer
-	lookup            lookup
-	lookupErr         error
+	// exhaustedReview is the Client.reviewCount of the last review in which the group could send no further duplicate.
+	exhaustedReview uint64
+	sequencer       sequencer
+	lookup          lookup
+	lookupErr       error
 	// From missingSince to missingAt, every answer to a lookup has said that the group does not exist.
 	missingSince, missingAt time.Time
 	refreshAt               time.Time

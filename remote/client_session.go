@@ -170,7 +170,7 @@ func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
 // from the timeout of the next call, which would end as Unknown in turn.
 func (c *Client) startLateReplyWait(call *call) {
 	now, unresolved, route := time.Now(), call.session, call.route
-	stallTimeout := time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval()
+	stallTimeout := c.getStallTimeout()
 	delay := min(call.sequenceDelay, call.startedAt.Add(call.sequenceDelay+stallTimeout).Sub(now))
 	if call.outstandingCount == 0 || delay <= max(unresolved.lateReplyDeadline.Sub(now), 0) {
 		return

@@ -88,18 +88,19 @@ func (c *Client) releaseSlot(w *slots) {
 // sendDuplicate sends call to target too, if its group's budget allows that. A duplicate helps only if the group
 // commits through other hosts. If it has no leader or a slow one, every replica forwards its copy to the same queue.
 // So a few trials go first, and the other calls follow, once each, when a trial has succeeded.
-func (c *Client) sendDuplicate(call *call, target *endpoint, now time.Time) {
+func (c *Client) sendDuplicate(call *call, target *endpoint, now time.Time) (isSent bool) {
 	w, interval := &call.route.window, c.getMonitorInterval()
 	if call.outstandingCount > 1 || now.Sub(w.duplicateSucceededAt) > stalledCheckLimit*interval {
 		if now.Sub(w.trialsStartedAt) > interval/2 {
 			w.trialsStartedAt, w.trialCount = now, 0
 		}
 		if w.trialCount == trialDuplicatesPerCheck {
-			return
+			return false
 		}
 		w.trialCount++
 	}
-	if c.reserveRetry(call.route, now) {
+	if isSent = c.reserveRetry(call.route, now); isSent {
 		c.sendAttempt(call, target, now)
 	}
+	return isSent
 }
