@@ -107,6 +107,8 @@ func TestPacerDelaysOnlyFrequentWritesOfConcurrentCalls(t *testing.T) {
 	}{
 		"slow host":             {100, millisecond / 2, millisecond, 20 * millisecond, millisecond},
 		"fast host":             {100, 0, millisecond, 4 * millisecond, millisecond / 2},
+		"fast host, few calls":  {16, 0, millisecond, 8 * millisecond, 0},
+		"slow host, few calls":  {16, 0, millisecond, 20 * millisecond, MaxWriteInterval},
 		"after the interval":    {100, 5 * millisecond, millisecond, 20 * millisecond, 0},
 		"lone call":             {1, 0, millisecond, 20 * millisecond, 0},
 		"cheap packets":         {100, 0, millisecond / 20, 20 * millisecond, 0},

@@ -9,6 +9,9 @@ const (
 	// latencyDivisor makes the mean hold a sixteenth of a call's duration. A client cannot see the spare cores of a host,
 	// but a host without any answers slowly.
 	latencyDivisor = 8
+	// minSharedCallCount is the number of calls that an interval must collect while hosts answer quickly. A hold would otherwise
+	// delay most calls and save few packets.
+	minSharedCallCount = 3
 	// latencySmoothing is the time constant of Pacer.latency, in replies.
 	latencySmoothing = 32
 	// timerResolution is the shortest sleep of an idle Go process. Only a busy connection pays for a more precise timer.
@@ -36,6 +39,10 @@ func (p *Pacer) RecordReply(latency, hostTime time.Duration) {
 // isPrecise says that the sleep needs a rawio.Alarm.
 func (p *Pacer) GetDelay(now time.Duration, callCount int) (delay time.Duration, isPrecise bool) {
 	interval := scaleInterval(callCount, min(2*p.leastRoundTrip, p.latency/latencyDivisor, MaxWriteInterval), 0)
+	// callCount/latency is the rate of calls.
+	if p.latency < latencyDivisor*MaxWriteInterval && interval*time.Duration(callCount) < minSharedCallCount*p.latency {
+		return 0, false
+	}
 	isPrecise = callCount > fullCallCount
 	if p.writtenAt == 0 || interval < minWriteInterval || !isPrecise && interval < timerResolution {
 		return 0, false
