@@ -214,3 +214,80 @@ func TestUnknownOutcomeDoesNotMatchARefusal(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkerFollowsOnlyALeaderThatHasLasted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 5, VoterCount: 5})
+		c.SetLeader(testGroup, 1)
+		var lastHost atomic.Uint64
+		client := c.newClient(ClientConfig{ObserveAttempt: func(a Attempt) { lastHost.Store(uint64(a.Host)) }}, 1)
+		counter := countConnections(client)
+		counter.runWorker(t, client, 2)
+		// The worker sees host 2 each time, but in another term.
+		for range 50 {
+			c.SetLeader(testGroup, 3)
+			c.SetLeader(testGroup, 2)
+			counter.runWorker(t, client, 2)
+		}
+		if count := counter.dialCount.Load(); count != 1 {
+			t.Errorf("%d dials while the leader changes, expected only that of the seed", count)
+		}
+		if counter.runWorker(t, client, 6); lastHost.Load() != 2 {
+			t.Errorf("the worker uses host %d, expected the leader 2", lastHost.Load())
+		}
+	})
+}
+
+// newClientWithLatency returns a client of three hosts, which all answer after the duration in latency.
+func newClientWithLatency(t *testing.T, latency *atomic.Int64) (*Client, *connectionCounter) {
+	host := func(conn net.Conn, reply wireReply) {
+		time.AfterFunc(time.Duration(latency.Load())+time.Duration(reply.id), func() { commitRequest(conn, reply) })
+	}
+	client, _, _ := newMockClient(t, ClientConfig{}, host, host, host)
+	return client, countConnections(client)
+}
+
+func TestWorkerRarelyDialsAfterAllHostsHaveSlowedDown(t *testing.T) {
+	const peakInterval = 16
+	for name, peakLatency := range map[string]time.Duration{
+		"beyond the hedging delay": 100 * time.Millisecond,
+		"beyond the stall timeout": 400 * time.Millisecond,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var latency atomic.Int64
+			client, counter := newClientWithLatency(t, &latency)
+			latency.Store(int64(5 * time.Millisecond))
+			counter.runWorker(t, client, 100)
+			for range 12 {
+				latency.Store(int64(peakLatency))
+				counter.runWorker(t, client, 1)
+				latency.Store(int64(60 * time.Millisecond))
+				counter.runWorker(t, client, peakInterval-1)
+			}
+			if count := counter.dialCount.Load(); count > 3 {
+				t.Errorf("%s: %d dials, expected at most 3", name, count)
+			}
+		})
+	}
+}
+
+func TestRareRequestsForgetASlowReplySoonerThanFrequentOnes(t *testing.T) {
+	for interval, expectedIsRaised := range map[time.Duration]bool{workerInterval: true, 3 * time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			var latency atomic.Int64
+			client, counter := newClientWithLatency(t, &latency)
+			latency.Store(int64(400 * time.Millisecond))
+			counter.runWorker(t, client, 1)
+			latency.Store(0)
+			for range minLatencyDecayCount {
+				time.Sleep(interval)
+				require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+			}
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			if limit := client.getStalledCheckLimit(); limit > stalledCheckLimit != expectedIsRaised {
+				t.Errorf("with a request every %v, the limit is %d checks; expected above %d: %t", interval, limit, stalledCheckLimit, expectedIsRaised)
+			}
+		})
+	}
+}
