@@ -62,7 +62,7 @@ The report now merges the histograms of all processes, for each phase. **Wrong g
 | Cause | Share of the hosts' profile | Remedy |
 |---|--:|---|
 | A delayed socket started a goroutine for each burst, woke its host once more, and lost `internal/rawio`. Data in flight waited for the sender's two processors | 2.7% for queues and timers, and 8.6% in reads and writes, with their system calls | A relay process between the zones. It takes 0.9 of the clients' cores |
-| The emulated sync kept its Go processor, which [the real one releases](blocking-write.md) | | The same call into the runtime. Pebble's syncs keep theirs, as they really do |
+| The emulated sync kept its Go processor, which [the real one releases](blocking-write.md) | | The same call into the runtime. Pebble's syncs kept theirs in these runs, as they then really did. They now follow the release under test |
 | Each second's sample built every group's status twice, and listed every descriptor | 1.0%, in one piece of 6 ms | Counters. Sockets are counted only where a growth check needs them |
 | A write cloned its object twice, and its command once | 10 of a host's 35 GB of allocations on separate machines | One clone, and a pooled buffer |
 

@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft/internal/fleet/node"
+	"github.com/lorimer-scheduling/termraft/internal/fleet/release"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
 
@@ -79,13 +81,17 @@ func (f *volumeFile) WriteAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-func (f *volumeFile) Sync() error { return f.syncBlocks(f.File.Sync) }
-
-func (f *volumeFile) SyncData() error { return f.syncBlocks(f.File.SyncData) }
-
-func (f *volumeFile) syncBlocks(syncStorage func() error) error {
+func (f *volumeFile) Sync() error {
 	f.fs.delaySync()
-	return f.blocks.Sync(syncStorage)
+	return f.blocks.Sync(f.File.Sync)
+}
+
+func (f *volumeFile) SyncData() error {
+	f.fs.delaySync()
+	if release.ReleasesProcessorInTableSyncs {
+		return f.blocks.SyncWithoutProcessor(math.MaxInt64, f.File.SyncData)
+	}
+	return f.blocks.Sync(f.File.SyncData)
 }
 
 func (f *volumeFile) Close() error {

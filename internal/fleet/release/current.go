@@ -12,6 +12,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/transport"
 )
 
+// ReleasesProcessorInTableSyncs describes the SyncData of the files that pebblestore creates, which an emulated volume mirrors.
+const ReleasesProcessorInTableSyncs = true
+
 // FinalizeUpgrade fails while a host runs the previous release.
 func FinalizeUpgrade(ctx context.Context, host *termraft.Host) error {
 	if err := host.FinalizeUpgrade(ctx); err != nil || host.GetMinProtocolVersion() >= transport.ProtocolVersion {

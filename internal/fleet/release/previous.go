@@ -8,7 +8,9 @@ import (
 	"github.com/lorimer-scheduling/termraft"
 )
 
-// These are the functions of current.go for a library without GetMinProtocolVersion and DefaultMaxEventBytes.
+// These are the declarations of current.go for a library without GetMinProtocolVersion and DefaultMaxEventBytes.
+
+const ReleasesProcessorInTableSyncs = false
 
 func FinalizeUpgrade(ctx context.Context, host *termraft.Host) error {
 	return host.FinalizeUpgrade(ctx)

@@ -20,8 +20,6 @@ const (
 	maxOperationBytes = 256 << 10
 	// maxQueuedBytes bounds what one sync has in the device's queue, so that a large one lets small ones pass.
 	maxQueuedBytes = 1 << 20
-	// maxBlockingWriteBytes is the size up to which vfs.OS releases its processor during a synchronous write.
-	maxBlockingWriteBytes = 64 << 10
 	// burstDuration is the idle time whose unused capacity a volume keeps.
 	burstDuration = 10 * time.Millisecond
 )
@@ -44,8 +42,8 @@ type Statistics struct {
 type Volume struct {
 	config Config
 	sleep  func(time.Duration)
-	// smallSyncSleep replaces sleep in a SyncWithoutProcessor of at most maxBlockingWriteBytes.
-	smallSyncSleep func(time.Duration)
+	// sleepWithoutProcessor replaces sleep in SyncWithoutProcessor.
+	sleepWithoutProcessor func(time.Duration)
 
 	mutex                         sync.Mutex
 	operationsFreeAt, bytesFreeAt time.Time
@@ -54,12 +52,12 @@ type Volume struct {
 
 // New returns an idle volume.
 func New(config Config) *Volume {
-	return &Volume{config: config, sleep: blockThread, smallSyncSleep: blockThreadWithoutProcessor}
+	return &Volume{config: config, sleep: blockThread, sleepWithoutProcessor: blockThreadWithoutProcessor}
 }
 
 // NewVirtual is New for testing/synctest, whose clock does not advance during a system call.
 func NewVirtual(config Config) *Volume {
-	return &Volume{config: config, sleep: time.Sleep, smallSyncSleep: time.Sleep}
+	return &Volume{config: config, sleep: time.Sleep, sleepWithoutProcessor: time.Sleep}
 }
 
 // GetStatistics returns the counts so far.
@@ -100,13 +98,13 @@ func (v *Volume) reserveWrite(byteCount int64) time.Time {
 
 // writeExtents returns the time at which the last of extents has passed the limits. It waits for all but the last
 // maxQueuedBytes.
-func (v *Volume) writeExtents(extents []extent) time.Time {
+func (v *Volume) writeExtents(extents []extent, sleep func(time.Duration)) time.Time {
 	writtenAt, queuedBytes := time.Now(), int64(0)
 	for _, e := range extents {
 		for ; e.start < e.end; e.start += maxQueuedBytes {
 			byteCount := min(e.end-e.start, maxQueuedBytes)
 			if queuedBytes += byteCount; queuedBytes > maxQueuedBytes {
-				v.sleep(time.Until(writtenAt))
+				sleep(time.Until(writtenAt))
 				queuedBytes = byteCount
 			}
 			writtenAt = v.reserveWrite(byteCount)
@@ -115,17 +113,9 @@ func (v *Volume) writeExtents(extents []extent) time.Time {
 	return writtenAt
 }
 
-func (v *Volume) syncExtents(extents []extent, syncStorage func() error, releasesProcessor bool) error {
-	endAt := v.writeExtents(extents).Add(v.config.SyncDuration + rand.N(v.config.SyncJitter+1))
+func (v *Volume) syncExtents(extents []extent, syncStorage func() error, sleep func(time.Duration)) error {
+	endAt := v.writeExtents(extents, sleep).Add(v.config.SyncDuration + rand.N(v.config.SyncJitter+1))
 	err := syncStorage()
-	var byteCount int64
-	for _, e := range extents {
-		byteCount += e.end - e.start
-	}
-	sleep := v.sleep
-	if releasesProcessor && byteCount <= maxBlockingWriteBytes {
-		sleep = v.smallSyncSleep
-	}
 	sleep(time.Until(endAt))
 	lateness := time.Since(endAt)
 	v.mutex.Lock()
@@ -136,7 +126,7 @@ func (v *Volume) syncExtents(extents []extent, syncStorage func() error, release
 
 // SyncDirectory is [File.Sync] for one block of metadata.
 func (v *Volume) SyncDirectory(syncStorage func() error) error {
-	return v.syncExtents([]extent{{0, blockBytes}}, syncStorage, false)
+	return v.syncExtents([]extent{{0, blockBytes}}, syncStorage, v.sleep)
 }
 
 // extent is the half-open range of a file from start to end, which are multiples of blockBytes.
@@ -186,17 +176,25 @@ func (f *File) takeDirtyExtents() (merged []extent) {
 // Sync calls syncStorage, which syncs the real file, and returns its error once the volume would have synced the file.
 // The two durations overlap, so the emulation is accurate while the real storage is the faster one.
 func (f *File) Sync(syncStorage func() error) error {
-	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, false)
+	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, f.volume.sleep)
 }
 
-// SyncWithoutProcessor is Sync for a file of vfs.OS, whose small writes tell Go's scheduler that they block.
-func (f *File) SyncWithoutProcessor(syncStorage func() error) error {
-	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, true)
+// SyncWithoutProcessor is Sync for a file that tells Go's scheduler that a sync of at most maxBytes blocks.
+func (f *File) SyncWithoutProcessor(maxBytes int64, syncStorage func() error) error {
+	extents, sleep := f.takeDirtyExtents(), f.volume.sleepWithoutProcessor
+	var byteCount int64
+	for _, e := range extents {
+		byteCount += e.end - e.start
+	}
+	if byteCount > maxBytes {
+		sleep = f.volume.sleep
+	}
+	return f.volume.syncExtents(extents, syncStorage, sleep)
 }
 
 // Close writes the unsynced blocks in the background.
 func (f *File) Close() {
 	if extents := f.takeDirtyExtents(); len(extents) > 0 {
-		go f.volume.writeExtents(extents)
+		go f.volume.writeExtents(extents, time.Sleep)
 	}
 }
