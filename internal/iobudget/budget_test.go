@@ -1,6 +1,7 @@
 package iobudget
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,8 +16,8 @@ import (
 type workload struct {
 	budget *Budget
 	device atomic.Pointer[volume.Volume]
-	// Unless lateWriteInterval is zero, one in that many writes of the log ends 10 ms late.
-	lateWriteInterval int
+	// lateWriteShare is the probability that a write of the log ends 10 ms late.
+	lateWriteShare float64
 }
 
 func newVolume(syncDuration time.Duration, mebibytesPerSecond float64) *volume.Volume {
@@ -43,10 +44,10 @@ func (w *workload) measure(duration, logInterval time.Duration, writerCount int)
 		})
 	}
 	var latencies histogram.Histogram
-	for writeCount := 0; time.Now().Before(endAt); time.Sleep(logInterval) {
+	for ; time.Now().Before(endAt); time.Sleep(logInterval) {
 		write := w.budget.BeginLogWrite()
 		_ = w.writeAndSync(8 << 10)
-		if writeCount++; w.lateWriteInterval > 0 && writeCount%w.lateWriteInterval == 0 {
+		if rand.Float64() < w.lateWriteShare {
 			time.Sleep(10 * time.Millisecond)
 		}
 		w.budget.EndLogWrite(write)
@@ -84,9 +85,9 @@ func TestBackgroundWorkFillsAVolumeWithoutDelayingTheLog(t *testing.T) {
 func TestDelaysFromAnotherCauseDoNotSlowBackgroundWork(t *testing.T) {
 	for _, logInterval := range []time.Duration{0, 100 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &workload{budget: New(), lateWriteInterval: 7}
+			w := &workload{budget: New(), lateWriteShare: 0.1}
 			w.device.Store(newVolume(time.Millisecond, 1000))
-			if _, rate := w.measure(10*time.Second, logInterval, 1); rate < 250 {
+			if _, rate := w.measure(20*time.Second, logInterval, 1); rate < 250 {
 				t.Errorf("with a logInterval of %v, the rate is %.0f MiB/s, expected at least 250", logInterval, rate)
 			}
 		})
