@@ -25,9 +25,8 @@ type Replica struct {
 	campaign    *campaign
 	commit      uint64
 	destroyedAt uint64 // the index of membership if it is Destroyed, or zero
-	// membership caches the log's latest membership, and voterIDs this host's ids among its Voters and its Outgoing, or zero.
+	// membership caches the log's latest membership.
 	membership *wire.Membership
-	voterIDs   [2]wire.ReplicaID
 
 	state wire.HardState
 	// stateDirty and stateWriting say that state has changes that are not yet submitted, or not yet synced.
@@ -257,12 +256,6 @@ func (r *Replica) refreshMembership() {
 		return
 	}
 	r.membership = r.log.getMembership()
-	for i, voters := range [...][]wire.Member{r.membership.Voters, r.membership.Outgoing} {
-		r.voterIDs[i] = 0
-		if index := findHost(voters, r.environment.Host); index >= 0 {
-			r.voterIDs[i] = voters[index].Replica
-		}
-	}
 	isSole := func(voters []wire.Member) bool { return len(voters) == 1 && voters[0].Host == r.environment.Host }
 	r.setSoleVoter(isSole(r.membership.Voters) || isSole(r.membership.Outgoing))
 	r.refreshStability()

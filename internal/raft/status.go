@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -45,7 +44,7 @@ func (r *Replica) IsLeader() bool { return r.leadership != nil }
 func (r *Replica) IsCampaigning() bool { return r.campaign != nil && r.following.leader == nil }
 
 // IsVoter reports whether the latest membership lists this replica's id.
-func (r *Replica) IsVoter() bool { return slices.Contains(r.voterIDs[:], r.state.Replica) }
+func (r *Replica) IsVoter() bool { return r.membership.HasVoter(r.getSelf()) }
 
 // IsRemoved reports whether the replica was removed and no leader has contacted it since, or the group was destroyed.
 func (r *Replica) IsRemoved() bool {
