@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,8 +12,8 @@ import (
 
 // A read in term T needs two facts from after its arrival, in either order: the index of the leader of T, and a majority
 // of that leader's voters that is still in T. So the reading host, whether it leads or not, asks the leader and the nearest
-// other voters of a majority at once, and is done after one round trip. The remaining voters get the query only if those
-// answers are late. One query for each host carries the reads of all groups, and changes no state there.
+// other voters of a majority at once, and is done after one round trip. The remaining voters are asked if they get a query
+// anyway, or if those answers are late. One query for each host carries the reads of all groups, and changes no state there.
 //
 // A read that a voter refuses, or that is repeated, takes the leader's round in read.go. See spec/query.pml and
 // journal/read-queries.md.
@@ -53,6 +54,12 @@ type queryRecipient struct {
 	checks []byte
 	// readIndexes holds the index in readQuery.reads of each check.
 	readIndexes []int32
+}
+
+// queryCandidate is a voter that a read has not asked yet.
+type queryCandidate struct {
+	link       *Link
+	voterIndex int
 }
 
 type queriedRead struct {
@@ -140,37 +147,36 @@ func (r *Replica) findAnsweringLink(host wire.HostID) *Link {
 // getReadIndex returns the last entry that may have a result. The replica must have committed an entry as the leader.
 func (r *Replica) getReadIndex() uint64 { return max(r.commit, r.leadership.reads.exposed) }
 
-// askVoters adds checks of the read at readIndex for up to count further voters: the leader first, and then the nearest.
+// askVoters adds checks of the read at readIndex for up to count further voters: the leader first, and then the nearest. It
+// also asks those that get the query anyway, which costs no frame, and lets the fastest ones confirm the read.
 func (q *readQuery) askVoters(readIndex, count int) {
 	read := &q.reads[readIndex]
 	r := read.replica
-	for range count {
-		var nearest *Link
-		var nearestIndex int
-		for i, voter := range read.membership.Voters {
-			if read.askedVoters&(1<<i) != 0 {
-				continue
-			}
-			if link := r.findAnsweringLink(voter.Host); link != nil && (nearest == nil || r.isAskedBefore(link, nearest)) {
-				nearest, nearestIndex = link, i
-			}
+	candidates := make([]queryCandidate, 0, 8)
+	for i, voter := range read.membership.Voters {
+		if link := r.findAnsweringLink(voter.Host); link != nil && read.askedVoters&(1<<i) == 0 {
+			candidates = append(candidates, queryCandidate{link: link, voterIndex: i})
 		}
-		if nearest == nil {
-			return
+	}
+	slices.SortStableFunc(candidates, func(a, b queryCandidate) int { return cmp.Compare(r.rankVoter(a.link), r.rankVoter(b.link)) })
+	for rank, c := range candidates {
+		if rank >= count && q.findRecipient(c.link, q.number) < 0 {
+			continue
 		}
-		read.askedVoters |= 1 << nearestIndex
-		q.addCheck(nearest, readIndex, wire.TermCheck{
+		read.askedVoters |= 1 << c.voterIndex
+		q.addCheck(c.link, readIndex, wire.TermCheck{
 			Group: r.group, Term: read.Term, MembershipIndex: read.membership.Position.Index,
-			Voter: uint64(read.membership.Voters[nearestIndex].Replica) ^ r.lineage,
+			Voter: uint64(read.membership.Voters[c.voterIndex].Replica) ^ r.lineage,
 		})
 	}
 }
 
-func (r *Replica) isAskedBefore(a, b *Link) bool {
-	if leader := r.following.leader; a == leader || b == leader {
-		return a == leader
+// rankVoter returns a value that is lower for a voter that is asked earlier.
+func (r *Replica) rankVoter(link *Link) time.Duration {
+	if link == r.following.leader {
+		return -1
 	}
-	return a.RoundTrip < b.RoundTrip
+	return link.RoundTrip
 }
 
 func (q *readQuery) addCheck(link *Link, readIndex int, check wire.TermCheck) {

@@ -48,12 +48,35 @@ func TestReadsOfAllGroupsShareOneRoundTrip(t *testing.T) {
 	})
 }
 
+// makeHost4Nearest lengthens the round trips of host 2 to the other hosts.
+func (s *script) makeHost4Nearest() {
+	for _, host := range []wire.HostID{1, 3, 5} {
+		s.getHost(host).inboundBytesPerSecond = 100_000
+	}
+	s.runFor(10 * electionTimeout)
+}
+
+func TestReadAsksTheVotersThatGetItsQueryAnyway(t *testing.T) {
+	runBatchScript(t, getBatchSettings(5), func(s *script) {
+		second := s.selectGroup(2)
+		second.transferLeadership(3)
+		s.makeHost4Nearest()
+		queryCount := 0
+		defer s.holdFrames(func(m message) bool {
+			if m.Kind == wire.KindReadQuery && m.receiver == 1 {
+				queryCount++
+				return queryCount > 1
+			}
+			return m.Kind == wire.KindReadQuery && m.receiver > 3
+		}).stop()
+		s.submitRead(2) // its query goes to hosts 1 and 4
+		s.waitUntil(commitDelay, "the result", second.submitRead(2).request.IsDone)
+	})
+}
+
 func TestQueryGoesToTheLeaderAndTheNearestVoter(t *testing.T) {
 	runBatchScript(t, getBatchSettings(5), func(s *script) {
-		for _, host := range []wire.HostID{1, 3, 5} {
-			s.getHost(host).inboundBytesPerSecond = 100_000
-		}
-		s.runFor(10 * electionTimeout)
+		s.makeHost4Nearest()
 		queries := s.holdFrames(func(m message) bool { return m.Kind == wire.KindReadQuery && (m.receiver == 3 || m.receiver == 5) })
 		defer queries.stop()
 		queryCount := s.report.Counts["read query"]
