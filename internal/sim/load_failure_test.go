@@ -59,7 +59,7 @@ func TestF02_ProposalAtEveryPointOfAStepDown(t *testing.T) {
 		commit := s.group.getCommit()
 		r.stuckUntil = s.now + time.Hour
 		queued := s.proposeMany(1, 10000)
-		s.waitUntil(electionTimeout, "5,000 commits", func() bool { return s.group.getCommit() > commit+5000 })
+		s.waitUntil(electionTimeout, "5,000 commits", func() bool { return s.group.getCommit() >= commit+5000 })
 		stepDown(s)
 		var racing []*call
 		s.waitUntil(2*electionTimeout, "the successor", func() bool {
