@@ -13,19 +13,21 @@ import (
 const (
 	// maxListedKeyBytes is the total size of a range's keys from which it gets a tombstone.
 	maxListedKeyBytes = 16 << 10
+	// extraListedKeyBytes is added once half of maxUnflushedTombstones exist. On a busy disk, a flush takes longer than such a list.
+	extraListedKeyBytes = maxBatchBytes - maxListedKeyBytes
 	// maxUnflushedTombstones is the number of tombstones after which a group that adds one waits for a flush.
 	maxUnflushedTombstones = 128
 	// A range is tracked once the search for its keys has passed minSkippedRecords deleted or overwritten records.
 	minSkippedRecords, maxTrackedRanges = 64, 16
 )
 
-// keyList holds copies of up to maxListedKeyBytes of keys, and none after that.
+// keyList holds copies of up to maxListedKeyBytes plus extraBytes of keys, and none after that.
 type keyList struct {
-	keys      [][]byte
-	byteCount int
+	keys                  [][]byte
+	byteCount, extraBytes int
 }
 
-func (l *keyList) hasOverflowed() bool { return l.byteCount > maxListedKeyBytes }
+func (l *keyList) hasOverflowed() bool { return l.byteCount > maxListedKeyBytes+l.extraBytes }
 
 func (l *keyList) addKey(key []byte) {
 	if l.hasOverflowed() {
@@ -91,7 +93,8 @@ func (t *trackedRanges) addRange(tracked trackedRange) {
 	}
 }
 
-// DeleteRange removes the keys from start to before end. A nil end is no bound. It reads up to 16 KiB of those keys.
+// DeleteRange removes the keys from start to before end. A nil end is no bound. It reads up to 16 KiB of those keys,
+// or 1 MiB while such calls are frequent.
 func (b *Batch) DeleteRange(start, end []byte) error {
 	var span pebble.KeyRange
 	if span.Start, span.End = b.group.keys.makeRange(start, end); b.tracked.compare(span.Start, span.End) >= 0 {
@@ -121,6 +124,9 @@ func (b *Batch) addTombstone(span pebble.KeyRange) error {
 // findKeys returns a superset of the keys in span, and the range that is worth tracking after their deletion, if any.
 func (b *Batch) findKeys(span pebble.KeyRange) (found keyList, next trackedRange, isTracked bool, err error) {
 	next.KeyRange = span
+	if b.group.database.flusher.tombstoneCount.Load() >= maxUnflushedTombstones/2 {
+		found.extraBytes = extraListedKeyBytes
+	}
 	known, isKnown := b.tracked.takeRange(span)
 	if !isKnown {
 		skippedCount, err := b.scanKeys(span, &found)

@@ -2,9 +2,9 @@ package pebblestore_test
 
 import (
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,7 +29,7 @@ func (fs compactionBlockingFS) Create(name string, category pebblevfs.DiskWriteC
 }
 
 func TestFlushesForTombstonesStallNoOtherGroupDuringALongCompaction(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		fs := compactionBlockingFS{newMemoryFS(), make(chan struct{})}
 		var stallCount atomic.Int64
 		database, err := pebblestore.Open("database", pebblestore.Options{
@@ -55,7 +55,7 @@ func TestFlushesForTombstonesStallNoOtherGroupDuringALongCompaction(t *testing.T
 }
 
 func TestWaitForCompactionsEndsWithAFlushThatAnotherGroupHasCaused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		fs := compactionBlockingFS{newMemoryFS(), make(chan struct{})}
 		var deletionCount atomic.Int64
 		const firstOtherIndex = 1 << 20
@@ -81,6 +81,36 @@ func TestWaitForCompactionsEndsWithAFlushThatAnotherGroupHasCaused(t *testing.T)
 		}
 		close(fs.isReleased)
 		require.NoError(t, <-result)
+		require.NoError(t, database.Close())
+	})
+}
+
+func TestFrequentTrimsOfALongQueueWaitForNoFlush(t *testing.T) {
+	const commandCount, keysPerCommand = 300, 5
+	runInBubble(t, func(t *testing.T) {
+		makeKey := func(index uint64, number int) []byte {
+			return append(fmt.Appendf(nil, "%09d", index), makeLongKey(number)...)
+		}
+		database, err := pebblestore.Open("database", pebblestore.Options{
+			Apply: func(batch *pebblestore.Batch, entry termraft.Entry) (_ any, err error) {
+				for number := range keysPerCommand {
+					err = errors.Join(err, batch.Set(makeKey(entry.Index, number), nil))
+				}
+				return nil, errors.Join(err, batch.DeleteRange(nil, makeKey(entry.Index, 0)))
+			},
+			Configure: func(options *pebble.Options) { options.FS = newMemoryFS() },
+		})
+		require.NoError(t, err)
+		store := database.NewStore(1)
+		for index := range uint64(commandCount) {
+			require.NoError(t, applyIndexes(store, index+1, 1))
+		}
+		if index, err := store.SyncState(); err != nil || index != 0 {
+			t.Errorf("the durable index is %d with error %v, expected no flush for the tombstones", index, err)
+		}
+		if keyCount, err := countKeys(store); err != nil || keyCount != keysPerCommand {
+			t.Errorf("the queue has %d keys with error %v, expected %d", keyCount, err, keysPerCommand)
+		}
 		require.NoError(t, database.Close())
 	})
 }
