@@ -184,7 +184,7 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	c.inFlightCount.Add(1)
 	call, _ := serverCallPool.Get().(*serverCall)
 	call.connection, call.id, call.opcode, call.querier = c, request.id, request.opcode, replica.Querier
-	call.group, call.hasBarrier = replica.Group, request.options.minIndex == 0 || request.opcode.isProposal()
+	call.group, call.hasBarrier = replica.Group, request.options.minTerm == 0 || !request.opcode.isRead()
 	switch request.opcode {
 	case opcodeProposeIdempotent:
 		c.set.completions.Propose(group, request.data, call)
