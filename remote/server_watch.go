@@ -27,7 +27,7 @@ type serverWatch struct {
 	credit               int
 	isQueued, isReadable bool
 	endErr               error
-	creditedAt           time.Time
+	creditedAt           time.Duration // since the server's start
 	isSynced             bool
 
 	// Only the sender uses these.
@@ -45,7 +45,7 @@ type connectionWatches struct {
 	// heartbeatInterval is the time without a write after which the client gets a heartbeat.
 	heartbeatInterval time.Duration
 	needsHeartbeat    bool
-	progressAt        time.Time // of the last report of the cursors
+	progressAt        time.Duration // of the last report of the cursors, since the server's start
 }
 
 // startWatch follows the read barrier of a watch, so that a replica that is cut off or behind accepts none. The caller holds
@@ -65,7 +65,7 @@ func (c *serverConnection) startWatch(call *serverCall) error {
 	}
 	w := &serverWatch{
 		connection: c, id: call.id, group: call.group, request: request, leader: call.result.Leader,
-		credit: watchWindowBytes, creditedAt: time.Now(), isSynced: request.cursor != termraft.Cursor{},
+		credit: watchWindowBytes, creditedAt: c.server.getUptime(), isSynced: request.cursor != termraft.Cursor{},
 	}
 	if watches.byID == nil {
 		watches.byID = map[uint64]*serverWatch{}
@@ -124,7 +124,7 @@ func (c *serverConnection) addWatchCredit(request *wireRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if w := c.watches.byID[request.id]; w != nil && credit > 0 {
-		w.credit, w.creditedAt = min(w.credit+int(min(credit, 2*maxFrameBytes)), watchWindowBytes), time.Now()
+		w.credit, w.creditedAt = min(w.credit+int(min(credit, 2*maxFrameBytes)), watchWindowBytes), c.server.getUptime()
 		if w.isReadable && w.credit > 0 {
 			c.queueWatch(w)
 		}

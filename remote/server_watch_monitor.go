@@ -46,9 +46,13 @@ type watchMonitor struct {
 	// mutex is taken after that of a connection.
 	mutex  sync.Mutex
 	groups map[*termraft.Group]*watchedGroup
-	// connections maps each connection to its number of watches. Its index is that of getShard.
-	connections [connectionShardCount]map[*serverConnection]int
+	// connections holds those that have a watch. Its index is that of getShard.
+	connections [connectionShardCount]connectionShard
 }
+
+// connectionShard maps a connection to the time since the server's start before which it needs no check. Most checks then do
+// not touch the connection, which is not in the CPU's cache.
+type connectionShard map[*serverConnection]time.Duration
 
 type watchedGroup struct {
 	group   *termraft.Group
@@ -63,12 +67,12 @@ type watchedGroup struct {
 func newWatchMonitor(server *Server) *watchMonitor {
 	m := &watchMonitor{server: server, wake: make(chan struct{}, 1), groups: map[*termraft.Group]*watchedGroup{}}
 	for index := range m.connections {
-		m.connections[index] = map[*serverConnection]int{}
+		m.connections[index] = connectionShard{}
 	}
 	return m
 }
 
-func (m *watchMonitor) getShard(c *serverConnection) map[*serverConnection]int {
+func (m *watchMonitor) getShard(c *serverConnection) connectionShard {
 	return m.connections[c.callerID%connectionShardCount]
 }
 
@@ -79,23 +83,30 @@ func (m *watchMonitor) addWatch(w *serverWatch) {
 		m.groups[w.group] = &watchedGroup{group: w.group, watches: map[*serverWatch]struct{}{}}
 	}
 	m.groups[w.group].watches[w] = struct{}{}
-	m.getShard(w.connection)[w.connection]++
+	m.getShard(w.connection)[w.connection] = 0
 	select {
 	case m.wake <- struct{}{}:
 	default:
 	}
 }
 
+// removeWatch follows the removal of w from its connection, whose mutex the caller holds.
 func (m *watchMonitor) removeWatch(w *serverWatch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if delete(m.groups[w.group].watches, w); len(m.groups[w.group].watches) == 0 {
 		delete(m.groups, w.group)
 	}
-	shard := m.getShard(w.connection)
-	if shard[w.connection]--; shard[w.connection] == 0 {
-		delete(shard, w.connection)
+	if len(w.connection.watches.byID) == 0 {
+		delete(m.getShard(w.connection), w.connection)
 	}
+}
+
+// scheduleCheck is called with c.mutex held, while c has a watch.
+func (m *watchMonitor) scheduleCheck(c *serverConnection, dueAt time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.getShard(c)[c] = dueAt
 }
 
 // recordCompletions lets the calls of clients stand in for the barriers of their replicas.
@@ -146,14 +157,19 @@ func (m *watchMonitor) checkConnections(ctx context.Context) {
 			sleepFor(ctx, time.Until(startedAt.Add(interval*time.Duration(index)/connectionShardCount)))
 			burstLength = 0
 		}
+		now := m.server.getUptime()
+		connections = connections[:0]
 		m.mutex.Lock()
-		connections = slices.AppendSeq(connections[:0], maps.Keys(m.connections[index]))
+		for c, dueAt := range m.connections[index] {
+			if now >= dueAt {
+				connections = append(connections, c)
+			}
+		}
+		burstLength += len(m.connections[index])
 		m.mutex.Unlock()
-		now := time.Now()
 		for _, c := range connections {
 			c.checkWatches(now, progressInterval.ToDuration(m.server.electionTimeout))
 		}
-		burstLength += len(connections)
 	}
 	// After a pause, the barriers get time to finish before the next check counts.
 	sleepFor(ctx, max(time.Until(startedAt.Add(interval)), interval/connectionShardCount))
@@ -198,25 +214,30 @@ func (m *watchMonitor) endWatches(group *watchedGroup, err error) {
 }
 
 // checkWatches queues the heartbeat and the reports of progress that are due, and ends the watches that pin an unread state.
-func (c *serverConnection) checkWatches(now time.Time, progressInterval time.Duration) {
+func (c *serverConnection) checkWatches(now, progressInterval time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	watches := &c.watches
-	needsHeartbeat := now.Sub(c.server.startedAt)-time.Duration(c.writtenAt.Load()) >= watches.heartbeatInterval
+	if len(watches.byID) == 0 {
+		return
+	}
+	writtenAt := time.Duration(c.writtenAt.Load())
+	needsHeartbeat := now-writtenAt >= watches.heartbeatInterval
 	// A report of progress replaces a heartbeat if it can. That of a single watch costs no more, so it replaces each.
-	elapsed := now.Sub(watches.progressAt)
+	elapsed := now - watches.progressAt
 	if elapsed >= progressInterval || needsHeartbeat && (len(watches.byID) == 1 || elapsed >= progressInterval-watches.heartbeatInterval) {
 		watches.progressAt = now
 		for _, w := range watches.byID {
 			if w.credit > 0 && w.isSynced {
 				c.queueWatch(w)
-			} else if w.credit <= 0 && !w.isSynced && now.Sub(w.creditedAt) > chunkTimeout {
+			} else if w.credit <= 0 && !w.isSynced && now-w.creditedAt > chunkTimeout {
 				c.endWatch(w, errStateUnread)
 			}
 		}
 	}
 	if needsHeartbeat {
-		watches.needsHeartbeat = true
+		watches.needsHeartbeat, writtenAt = true, now
 		c.startWatchSender()
 	}
+	c.set.watchMonitor.scheduleCheck(c, min(writtenAt+watches.heartbeatInterval, watches.progressAt+progressInterval))
 }
