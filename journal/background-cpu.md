@@ -29,3 +29,22 @@ A sleep was rejected on paper: an idle process waits in whole milliseconds. So w
 its processor while the kernel does not run it.
 
 Saves and the loops of a [backup](cluster-backup.md#the-latency-beside-it) yield too. The first slice never waits, so a small state pays nothing.
+
+## Results
+
+A quiet 32-core VM, six cores of it, three alternating runs. The rebuild is that of the table above. "After" also has other changes of the commit path
+and of `pebblestore`.
+
+| | d4f25662 | After, at e83d001e |
+|---|---|---|
+| p99 during the rebuild, ms | 42, 119, 75 | 11, 14, 10 |
+| The calm p99 | 4.6, 5.6, 4.7 | 8.1, 7.1, 7.0 |
+| Rebuild, s | 5.3, 5.5, 5.5 | 5.7, 6.3, 5.6 |
+
+The calm p99 rose in one or two seconds of ten. It is not clear why: [larger pieces](io-budget.md#a-floor-for-the-pieces) did not show that effect by themselves.
+
+What remains is the disk. In a trace, one of the log's writes took over 2 ms about 33 times a second, while its writer waited that long for a
+processor 5 times. Both survivors are in every quorum, and all three hosts share one disk.
+
+The yield in saves has no gain of its own that was measured. While three hosts each saved 150 states of 10 MiB on a busy machine (one run), the p99 was 4.2 ms, and
+8.1 ms in a second round, which also deletes the first one's files, against a calm 5.1. The slow writes were in the disk, and none waited long for a processor.

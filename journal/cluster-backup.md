@@ -79,3 +79,15 @@ and answered at once.
 
 A limit of three open batches gave 14 and 9 ms too. It was rejected on paper: with 1,000 hosts a batch has one group, and a silent host would keep
 its slot for seconds. Over long links the chosen limit adds up to 80 ms for each 1,024 groups, which was not measured.
+
+Three alternating runs on six cores of a quiet 32-core VM, each with 400 to 850 proposals during the backup:
+
+| | d4f25662 | After |
+|---|---|---|
+| p99 during the backup, ms | 223, 315, 228 | 6.5, 10, 12 |
+| The calm p99 | 2.5, 3.1, 5.3 | 4.5, 5.7, 3.2 |
+| Backup, s | 4.0, 5.0, 4.0 | 5.7, 8.0, 7.8 |
+
+**One run of three misses the target of twice the calm p99.** Its first two seconds had 25 and 19 ms, and the others at most 9. In those the catalog's 100,000 records
+are encoded and decoded as one message, which cannot yield, and the probes follow. In the traces the gatherer's collections then marked for up to 0.3 s, in slices of 10 ms and more.
+Listing the records in pages was not built, because it changes the catalog's protocol.

@@ -65,6 +65,40 @@ With 300 states of 10 MiB on six cores (one run each), the p99 during the first 
 calm 3.4; 91aca88 had 114 in both. That misses the target of twice the calm p99. In a profile on another, busy machine, a host used 0.6 cores, of which the
 save took 19% and the loop 24%. The second snapshot took 27 s instead of 15 and also deletes the first one's files. Whether that is the cause was not tested.
 
+## A floor for the pieces
+
+Under load, an emptied host took twice as long as at 91aca88 to fetch one state of 512 MiB. Its pieces stayed at 64 to 100 KiB, each with a sync
+of its own. Any late write of the log shrank them, also one that had waited for a processor or for another process. And a receiver
+that writes its log ten times a second needs 3.5 s to undo one halving.
+
+The pieces themselves say what they cost. What one takes beyond the log's median write counts as its transfer, and the floor follows the size whose transfer
+fits the allowance. The log's delays shrink nothing below that.
+
+| Floor | p99 with 59 writers on the volume of 125 MiB/s, ms |
+|---|---|
+| None | 4.4 |
+| The size at which half of the pieces fit | 7.0 |
+| The same, divided among the pieces in progress | 6.9. After each probe the volume's burst credit makes pieces look fast |
+| The size at which about three in four fit, and which falls faster after consecutive slow ones (chosen) | 4.9; at most 5.5 in 400 runs |
+
+So the floor costs half a millisecond on a saturated volume. If a tenth of the log's writes are 10 ms late for another reason, one writer on a volume
+of 1,000 MiB/s now gets 980 MiB/s instead of 49, in virtual time.
+
+Five hosts on six cores, with TLS, 300 groups, 250,000 proposals a second and one state of 512 MiB. The first two rows are three alternating runs on a
+quiet 32-core VM, and include other changes.
+
+| | 91aca88 | d4f25662 | With the floor |
+|---|---|---|---|
+| Until the emptied host is ready, s | | 12.2, 8.8, 8.8 | 4.7, 5.1, 4.3 |
+| p99 meanwhile, ms | | 61, 32, 59 | 49, 68, 53 |
+| Ready, on a busy machine, one run each | 4.1 | 9.7 | 5.7 |
+
+Three hosts with spare cores on the quiet VM showed no difference: both fetch at `SnapshotBytesPerSecond`. With `pebblestore` at 20,000 writes a second, the floor alone
+changed nothing beyond the noise. The calm p99 was 4.8 to 12 ms with it and 4.9 to 7.8 without, and that of a rebuild 19, 14 and 11 against 13, 12 and 13. The worst
+figures are from the one run whose VM waited for its CPUs.
+
+Pieces still fall to 64 KiB while every sync of a growing file is slow, although a smaller one is then no faster. Measuring that fixed cost was not built.
+
 ## Wrong guesses
 
 - **A waiter may start after a second.** With 59 writers and syncs of 10 ms, the queue itself took that long, all started at once, and the p99
