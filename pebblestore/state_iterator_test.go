@@ -156,6 +156,7 @@ func checkWatchOfADatabase(t *testing.T, hasLog bool) {
 		expectMirror(3, mirror, 1, "")
 		propose("k0001")
 		restartCleanly(2)
+		time.Sleep(termraft.DefaultElectionTimeout / 4) // the checkpoint after a start would keep k2998 through the crash
 		expectMirror(2, mirror, 2, "k2998")
 		cluster.RestartHost(2)
 		propose("k0003")
