@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -13,6 +14,8 @@ import (
 // unsealedTail tracks the frames that have only one synced record. It observes the files, and not what the loop reports.
 type unsealedTail struct {
 	frames []frameLocation
+	// sealedFrames are the last ones before frames. Their copies may prove none of each other durable.
+	sealedFrames []frameLocation
 	// The current write has synced a segment file, and a frame's copy or the seal file.
 	hasFrame, hasSecondRecord bool
 }
@@ -33,17 +36,18 @@ func (t *unsealedTail) observeOperation(operation vfs.Operation, filePath string
 // recordFrame follows each successful write, and reports whether that is sealed.
 func (p *process) recordFrame() (isSealed bool) {
 	t := &p.host.disk.tail
+	if t.hasFrame {
+		frame := frameLocation{durableAt: p.host.world.now}
+		frame.path, frame.start, frame.end = p.storage.Log.LocateLastFrame()
+		t.frames = append(t.frames, frame)
+	}
 	if t.hasSecondRecord {
-		t.frames = nil
+		t.sealedFrames, t.frames = append(t.sealedFrames, t.frames...), nil
+		t.sealedFrames = t.sealedFrames[max(len(t.sealedFrames)-wal.MaxWritesInFlight, 0):]
+	} else if t.hasFrame {
+		p.host.world.count("unsealed write")
 	}
-	if t.hasSecondRecord || !t.hasFrame {
-		return len(t.frames) == 0
-	}
-	frame := frameLocation{durableAt: p.host.world.now}
-	frame.path, frame.start, frame.end = p.storage.Log.LocateLastFrame()
-	t.frames = append(t.frames, frame)
-	p.host.world.count("unsealed write")
-	return false
+	return len(t.frames) == 0
 }
 
 // eraseFrames overwrites frames with zeros. The host may have deleted a file since, which holds nothing then.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -16,15 +17,25 @@ type overlapTest struct {
 	random *rand.Rand
 	memory *vfs.Memory
 	log    *Log
+	// segmentBytes, unless zero, replaces that of newTestOptions.
+	segmentBytes int
 	// failureRate is the probability that a sync fails, which leaves its data in the page cache.
 	failureRate float64
 	// The entries up to finishedIndex are acknowledged. unrun holds the pending writes, with nil for those that have run.
 	finishedIndex uint64
 	unrun         []*PendingWrite
+	// sealsBatches gives the next batches a copy. sealedIndex is the last entry that was acknowledged as sealed.
+	sealsBatches   bool
+	sealedIndex    uint64
+	finishedFrames []storedFrame
 }
 
 func newOverlapTest(t *testing.T, seed uint64) *overlapTest {
-	o := &overlapTest{T: t, random: newRandom(seed), memory: newTestMemory()}
+	return newOverlapTestWithSegments(t, seed, 0)
+}
+
+func newOverlapTestWithSegments(t *testing.T, seed uint64, segmentBytes int) *overlapTest {
+	o := &overlapTest{T: t, random: newRandom(seed), memory: newTestMemory(), segmentBytes: segmentBytes}
 	o.reopenLog()
 	var batch Batch
 	batch.PutHostState(wire.HostState{IsProtocol6Finalized: true})
@@ -43,7 +54,9 @@ func (o *overlapTest) reopenLog() {
 		return nil
 	})
 	var host wire.StoredHost
-	o.log, host = openTestLog(o.T, newTestOptions(filesystem, o.random))
+	options := newTestOptions(filesystem, o.random)
+	options.SegmentBytes = cmp.Or(o.segmentBytes, options.SegmentBytes)
+	o.log, host = openTestLog(o.T, options)
 	var lastIndex uint64
 	if len(host.Groups) > 0 {
 		lastIndex = host.Groups[0].LastIndex
@@ -57,7 +70,16 @@ func (o *overlapTest) reopenLog() {
 }
 
 func (o *overlapTest) buildNextBatch() *Batch {
-	return buildUnsealedBatch(o.T, o.finishedIndex+uint64(len(o.unrun))+1)
+	batch := buildUnsealedBatch(o.T, o.finishedIndex+uint64(len(o.unrun))+1)
+	batch.isUnsealed = !o.sealsBatches
+	return batch
+}
+
+func (o *overlapTest) recordFinishedWrite(isUnsealed bool) {
+	o.finishedFrames = append(o.finishedFrames, locateLastFrame(o.log))
+	if o.finishedIndex++; !isUnsealed {
+		o.sealedIndex = o.finishedIndex
+	}
 }
 
 // beginWrite writes the next batch alone if it cannot overlap and nothing is pending.
@@ -65,7 +87,7 @@ func (o *overlapTest) beginWrite() {
 	if pending := o.log.BeginWrite(o.buildNextBatch()); pending != nil {
 		o.unrun = append(o.unrun, pending)
 	} else if len(o.unrun) == 0 && o.log.Write(o.buildNextBatch()) == nil {
-		o.finishedIndex++
+		o.recordFinishedWrite(!o.sealsBatches)
 	}
 }
 
@@ -78,8 +100,9 @@ func (o *overlapTest) runWrite(index int) {
 
 func (o *overlapTest) finishWrite() {
 	o.runWrite(0)
-	if o.log.FinishWrite(func() {}) == nil {
-		o.finishedIndex, o.unrun = o.finishedIndex+1, o.unrun[1:]
+	if isUnsealed := o.log.overlap.pending[0].isUnsealed(); o.log.FinishWrite(func() {}) == nil {
+		o.recordFinishedWrite(isUnsealed)
+		o.unrun = o.unrun[1:]
 	} else {
 		o.unrun = nil
 	}

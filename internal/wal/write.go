@@ -175,14 +175,15 @@ func (l *Log) writeFrame(header frameHeader, omitsCopy bool) (writtenFrame, erro
 		return written, l.writeToSegment(file, l.frameBuffer, offset)
 	}
 	if err = l.writeWithCopy(&written); reserve.IsVolumeFull(err) && written.copied.end > 0 {
-		l.invalidateCopy(written.copied.frameStart)
+		start := written.copied.frameStart
+		l.invalidateCopies(l.copies.handle, byteRange{start, start + roundUp(frameHeaderBytes, l.blockBytes)})
 	}
 	return written, err
 }
 
-// invalidateCopy erases the header of the copy of a frame that did not fit. The next start would lack the space to restore it.
-func (l *Log) invalidateCopy(offset int64) {
-	if err := l.copies.handle.writeAndSync(make([]byte, roundUp(frameHeaderBytes, l.blockBytes)), offset); err != nil {
+// invalidateCopies erases the range with the copies' headers after a frame did not fit. The next start would lack the space to restore it.
+func (l *Log) invalidateCopies(handle *cachedHandle, headers byteRange) {
+	if err := handle.writeAndSync(make([]byte, headers.end-headers.start), headers.start); err != nil {
 		l.copies.needsNewFile.Store(true)
 	}
 }
