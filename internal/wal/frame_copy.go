@@ -178,7 +178,7 @@ func (l *Log) writeWithCopy(written *writtenFrame) (err error) {
 // then as repairable as if it had been sealed itself.
 func (l *Log) retainPredecessor() {
 	if s, c := &l.seals, &l.copies; s.isLastFrameUnsealed && s.isLastFrameBuffered && len(l.frameBuffer) > 0 && len(l.frameBuffer) < maxCopyBytes {
-		c.predecessor, c.buffer = l.lastFrame, append(resetBuffer(c.buffer), l.frameBuffer...)
+		c.predecessor, c.buffer = l.lastFrame, append(reserveBytes(resetBuffer(c.buffer), len(l.frameBuffer)), l.frameBuffer...)
 	}
 }
 
@@ -246,7 +246,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 		c.fileBytes, c.buffer, err = keptBytes, slices.Clone(c.buffer[:precedingBytes]), c.handle.truncateAndSync(keptBytes)
 	}
 	if err == nil {
-		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(c.buffer[:precedingBytes], l.frameBuffer...)
+		c.fileBytes, c.buffer = max(c.fileBytes, target.end), append(reserveBytes(c.buffer[:precedingBytes], len(l.frameBuffer)), l.frameBuffer...)
 		if precedingBytes > 0 {
 			c.predecessor.encodeInto(c.buffer, uint64(c.seed), target.start)
 		}
