@@ -148,10 +148,24 @@ func TestLogKeepsTheCopiesOfOverlappedFrames(t *testing.T) {
 	for range writes {
 		o.finishWrite()
 	}
-	if next, _ := o.log.selectCopyRange(testBlockBytes); slices.ContainsFunc(writes, func(p *PendingWrite) bool {
-		return next.start < p.copyRange.end && p.copyRange.start < next.end
-	}) {
-		t.Fatalf("the next copy would overwrite %+v, which holds a copy of an overlapped frame", next)
+	for byteCount := int64(testBlockBytes); byteCount <= o.log.getMaxCopyBytes(); byteCount += testBlockBytes {
+		next, _ := o.log.selectCopyRange(byteCount)
+		if slices.ContainsFunc(writes, func(p *PendingWrite) bool { return next.start < p.copyRange.end && p.copyRange.start < next.end }) {
+			t.Fatalf("the next copy would overwrite %+v, which holds a copy of an overlapped frame", next)
+		}
+	}
+}
+
+// The unsealed frame would be in only two writes, neither of which is that of the last frame.
+func TestSealedFrameOverlapsNoUnsealedOne(t *testing.T) {
+	o := newOverlapTestWithSegments(t, 1, copyTestSegmentBytes)
+	o.beginTwoWrites()
+	o.finishWrite()
+	if o.sealsBatches = true; o.log.BeginWrite(o.buildNextBatch()) != nil {
+		t.Fatal("BeginWrite has accepted a sealed batch while an unsealed write is pending")
+	}
+	if o.sealsBatches = false; o.log.BeginWrite(o.buildNextBatch()) == nil {
+		t.Fatal("BeginWrite has refused an unsealed batch too")
 	}
 }
 

@@ -1,0 +1,57 @@
+# Small writes are sealed, and their copies overlap
+
+## Problem
+
+[A fast quorum of all voters](fast-quorum-of-all-voters.md) waits for the slowest of five hosts. A sealed majority waits for the third, but a sealed write
+overlapped no other, so an entry also waited for the rest of the previous write. The default moved between the two, and paid a timeout at each move.
+
+## What was built
+
+| Subject | Choice | Why |
+|---|---|---|
+| When a host seals by itself | While its writes in flight have less than 32 KiB on average | That size is the log's rate times the duration of a write, so it rises when copies exhaust the volume's bandwidth or operations |
+| When sealed writes overlap | In the same case | Larger ones behave as before: unsealed, or sealed on request and one at a time |
+| The spacing | 1 ms instead of 0.5 | Two operations for each frame, so still 2,000 a second |
+| What a copy proves | A bit in the header limits that to the frames that it has not overlapped | A late copy of 0.5.0 has an overlap count too, and does prove its predecessors |
+| What a copy holds | The frames in flight too | See below |
+| A start | Also rewrites the frames that a restored copy has overlapped, and patches a torn frame before a valid one | They may be in the page cache alone, and the valid one may have been acknowledged |
+
+The commit rule is unchanged. [frame_copies.pml](../spec/frame_copies.pml) shows that such a write is sealed as `commit.pml` assumes, in 578,966 states.
+
+| Rule | Switch | Without it |
+|---|---|---|
+| A copy proves no overlapped frame durable | `NO_OVERLAP_IN_PROOF` | A plain power loss counts as damage |
+| The copies of overlapped frames stay as long as the last one | `NO_RETAINED_COPIES` | Damage to an overlapped frame loses its sealed successor |
+| A sealed frame overlaps only sealed ones | `NO_SEALED_PREDECESSORS` | The same |
+| A start rewrites every frame that nothing proves durable | `NO_REWRITE_OF_OVERLAPPED` | A kill and then a power loss drop a recovered frame |
+
+The model has no damaged copies, repeated copies or failed writes. `wal/overlapping_copy_test.go` has those. In three of eleven seeds the simulator's hosts seal by themselves, and
+its audits also erase their last sealed frames.
+
+## Damage to two writes
+
+Damage to a frame and to its copy used to be reported if a later frame existed. An overlapping frame proves nothing about its predecessor, so the first version took
+that for a torn tail. The write of a copy therefore repeats the frames in flight, which costs bytes and no operation: 6.0 device bytes for a payload byte instead of 4.3.
+Any two damaged writes are now repaired, except the last frame and its copy, as before.
+
+Two things are weaker. A frame, its copy and the later writes of copies can all be damaged while only a later frame is intact. That equals a plain power loss, so no overlap can detect it, while
+sealed writes in sequence did. And a commit by a sealed majority is now the usual one, so the known issue of the last frame and its copy concerns more entries: each, until a fourth voter has stored it.
+
+## Gains
+
+RESULTS
+
+## Wrong guesses
+
+- That the slowest of five voters decides the tail on noisy machines. With every host paused for 15% of the time, 3 ms on average, hosts already sealed nearly every write
+  on request: 4.0 device bytes against 4.1. p99 was 18.0, 18.6 and 18.0 ms, and 17.7, 17.7 and 17.9 when they sealed by themselves. With one host paused for 40% it was 18.3, 15.4, 16.5 against
+  16.8, 18.8, 17.3. Both sides had overlapping copies. The tail is the pause of the call's own host or of its leader. In a profile of nine real machines, copies took three quarters as much CPU time as frames.
+- That a fixed rate, 40 MB/s, could decide when to seal. On a volume of 8 MiB/s that halved the capacity, and three tests of overload failed.
+- That copies on request could always overlap. Overlapping batches stay below the size from which a second sync replaces the copy, so the same three tests failed.
+
+## Options that were rejected on paper
+
+| Option | Reason |
+|---|---|
+| Frames every 0.5 ms, and copies as a slower stream beside them | Each batch would need two acknowledgements, and packets cost more than the 0.25 ms that it saves |
+| A controller that probes the volume with copies | Each probe of a saturated volume is a tail of its own |
