@@ -10,7 +10,8 @@ overlapped no other, so an entry also waited for the rest of the previous write.
 | Subject | Choice | Why |
 |---|---|---|
 | When a host seals by itself | While its writes in flight have less than 32 KiB on average | That size is the log's rate times the duration of a write, so it rises when copies exhaust the volume's bandwidth or operations |
-| When sealed writes overlap | In the same case | Larger ones behave as before: unsealed, or sealed on request and one at a time |
+| A lone call among nearby peers | Stays unsealed | Copies took its median from 0.76, 0.79 and 0.82 ms to 0.85, 0.88 and 0.89 |
+| When sealed writes overlap | While they are that small | Larger ones behave as before: unsealed, or sealed on request and one at a time |
 | The spacing | 1 ms instead of 0.5 | Two operations for each frame, so still 2,000 a second |
 | What a copy proves | A bit in the header limits that to the frames that it has not overlapped | A late copy of 0.5.0 has an overlap count too, and does prove its predecessors |
 | What a copy holds | The frames in flight too | See below |
@@ -39,7 +40,31 @@ sealed writes in sequence did. And a commit by a sealed majority is now the usua
 
 ## Gains
 
-RESULTS
+A quiet 32-core VM, `bench/peers`, `termraft-blocking-any`, hosts of two cores, 3 s after 3 s. Cells are p50 / p99 in ms of three alternating runs. The rows on the cloud
+volume with two cores ran two clusters at a time.
+
+| Load | Before (c4839221) | After | |
+|---|---|---|---|
+| Cloud, 60,000/s | 4.5 / 7.7, 4.5 / 8.6, 4.4 / 7.8 | 4.2 / 6.8, 4.2 / 6.0, 4.2 / 6.1 | etcd/raft has a p99 of 10.9, 12.5, 11.5, and the floor 5.0 |
+| The same, one host down | 4.6 / 6.8, 4.9 / 8.1, 4.7 / 7.2 | 4.1 / 6.4, 4.2 / 10.6, 4.1 / 6.1 | |
+| Real disk, 60,000/s | 2.6 / 4.3, 2.7 / 4.5, 2.7 / 4.6 | 2.7 / 4.4, 2.8 / 4.5, 2.6 / 4.1 | No gain, for 0.3 more cores of 5.1. Its writes are too short to overlap |
+| Cloud, 120,000/s | 5.7 / 13, 4.9 / 9.2, 4.7 / 7.9 | 5.5 / 12, 4.7 / 7.4, 4.9 / 8.5 | From here on the writes exceed 32 KiB |
+| Cloud, 240,000/s | 8.6 / 28, 8.1 / 17, 7.2 / 18 | 9.0 / 31, 7.9 / 18, 7.3 / 20 | |
+| Cloud, 550,000/s, six cores | 4.9 / 11, 5.5 / 13, 5.3 / 12 | 5.5 / 12, 5.5 / 15, 5.3 / 13 | |
+| Real disk, 450,000/s | 9.9 / 25, 8.7 / 30, 9.0 / 24 | 9.7 / 24, 11 / 33, 8.3 / 25 | With a limit of 1 MiB: 12 / 33, 13 / 36, 13 / 45 |
+| Five 8-core machines, 60,000/s | 6.4 / 11, 8.5 / 31, 7.9 / 53, 5.9 / 9.7 | 6.0 / 9.3, 8.6 / 33, 6.5 / 14, 6.7 / 14 | Within their noise |
+| The cell's calm phase, on a shared machine | 10.6 / 23, 10.6 / 23, 10.2 / 22 | 9.4 / 21, 9.5 / 21, 9.7 / 22 | 0.15 more cores of 5.2 |
+
+On the cloud volume at 60,000/s, a host writes 6.3 device bytes for a payload byte instead of 3.1, in 1,900 operations a second instead of 1,200. That is 48 of the volume's 125 MB/s.
+
+Each part by itself, there, on a shared machine and before copies were repeated:
+
+| Variant | p50 / p99 |
+|---|---|
+| Copies overlap, but are only made on request | 3.1 / 4.6, 3.1 / 4.7, 3.2 / 8.0 |
+| Every write is copied, and practically none overlaps | 3.5 / 4.8, 3.6 / 4.6, 3.7 / 6.2 |
+| **Both** | 3.0 / 3.9, 3.0 / 4.0, 3.4 / 6.4 |
+| Both, 0.75 ms apart | 2.9 / 3.7, 3.0 / 4.2, 3.0 / 4.4, with 2,650 of the volume's 3,000 operations |
 
 ## Wrong guesses
 

@@ -32,7 +32,9 @@ func (l *Loop) isSealRequired() bool {
 	followsPause := e.Now-d.sealedAt >= e.GetHeartbeatInterval()*3/2
 	// A sealed write would overlap no other, and so delay a few percent of the calls. The progress marker replaces it.
 	isOverlapping := d.maxWriteCount > 1 && l.hasRecordsDue()
-	return d.isSealDue && !isOverlapping || followsPause || l.hasSmallWrites() || l.config.SealsEveryWrite || e.MustSeal()
+	// Where packets are too costly for an early commit, no other call delays the slowest voter, and a copy costs more than that wait.
+	prefersCopy := l.hasSmallWrites() && !e.DisableEarlyCommit
+	return d.isSealDue && !isOverlapping || followsPause || prefersCopy || l.config.SealsEveryWrite || e.MustSeal()
 }
 
 // selectSeal decides whether the batch that has just been encoded is sealed. isRequired is the earlier isSealRequired.

@@ -13,7 +13,7 @@ import (
 //
 // An entry therefore commits once a majority has sealed it, or once a fast quorum, which is all voters, has stored it. Every
 // majority then has a voter that keeps the entry, whichever minority forgets its unsealed writes. The two counts are never mixed.
-// A host seals all its writes while they are small. It seals only a few large ones a second, while fast quorums answer in time.
+// A busy host seals all its writes while they are small. Of others it seals only a few a second, while fast quorums answer in time.
 // Otherwise the leader asks its voters to seal every write for a while. Safety depends only on the flag in each acknowledgement,
 // and not on those requests. See journal/fast-quorum-of-all-voters.md and spec/commit.pml.
 
