@@ -84,6 +84,7 @@ func TestHostsSealEveryWriteOnlyForConcurrentCalls(t *testing.T) {
 		for _, id := range c.GetHostIDs() {
 			c.delaySyncs(id, time.Millisecond)
 		}
+		time.Sleep(2 * electionTimeout) // the requests for seals from the formation of the group expire
 		countSyncs := func() (totalCount, unsealedCount uint64) {
 			before := c.GetHost(1).Stats()
 			var callers sync.WaitGroup
