@@ -53,6 +53,22 @@ Times are in ms.
 The last run of each starved host is of a build whose probation advances during the final 3 s in which a host is recovering. That met a test's bound of
 4.5 s for a first return, but a first probation of 1.5 s can then be over before the host is normal: it got 52 groups at once. It was undone.
 
+## Needless changes in the cell
+
+**Verdicts among busy peers.** On nine machines at half of the cell's load and more, four verdicts in two runs rested on a wait of under three times the
+median peer's, such as 14 ms against 5. Each host then handed over hundreds of groups, and their clients. One had 3% of steal, and one followed a second after it had
+taken the groups of another. The test of the wait was the only one that allowed for no noise. The peer's wait now counts as noise, as its delay does in the
+test of round trips and writes. In the simulator, equal CPU quotas made a host slow in 6 of 18 schedules, and now in none. The tests for a starved
+host failed in the same number of schedules as before. The rule has not run on separate machines.
+
+**The balancer under churn.** It answered each hop of a busy group by moving idle ones, since only those are old enough. A host that has just gained a group now
+waits until such a gap has lasted for two election timeouts. Waiting on every host failed the test that requires a prompt answer to a rise in traffic.
+
+| Leader changes a second, of which 900 are requested | Before | After |
+|---|---|---|
+| 40% of the cell's requests, with the wait on every host | 915 to 1,046, in two runs | 896 to 919 |
+| All of them | 990 to 1,183 | 895 to 913 |
+
 ## Not solved
 
 - If the hosts together lack the CPU time for the load, each still becomes slow in turn.

@@ -79,6 +79,17 @@ func TestEntriesBypassAReplicaWithWaitingReads(t *testing.T) {
 	})
 }
 
+// Only a flush passes the next proposals to the window, so the entries before them must not bypass the replica.
+func TestProposalsBeyondTheWindowWaitForNoHousekeeping(t *testing.T) {
+	runBatchScript(t, getBatchSettings(3), func(s *script) {
+		s.commitBatches(2)
+		s.waitForHeartbeats()
+		calls := s.proposeMany(1, 1000)
+		s.waitUntil(electionTimeout/20, "the last result", calls[len(calls)-1].request.IsDone)
+		s.waitForSuccess(calls...)
+	})
+}
+
 func TestBlockedStateMachineLeavesOtherGroupsOnTheFastPath(t *testing.T) {
 	settings := getBatchSettings(3)
 	settings.limits.MemoryBytes, settings.limits.SnapshotLogBytes = 40_000, 1<<30
