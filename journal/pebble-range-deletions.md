@@ -41,3 +41,24 @@ CPU time of the process for each command, in µs, with the final flush. Three al
 
 So a small range costs about 2 µs for each of its keys, and may read from the disk. In return, its deletion no longer empties the group's
 cache of values. With more than 16 busy ranges in one group, a deletion costs as much as a `Scan` of its range.
+
+## Frequent large ranges on a busy disk
+
+The wait for a flush was too long. One group added 1,000 keys of 20 bytes with each command, and trimmed as many from the start of its queue.
+Another wrote values of 4 KiB, and both shared an emulated disk of 60 MiB/s. The memtables had 224 MiB. One run of 20 s each:
+
+| Trims a second, and the other group's MiB/s | p99 of a trim, ms | Now | CPU time, s | Now |
+|---|--:|--:|--:|--:|
+| 20, 15 | 2,004 | 8 | 4.8 | 4.7 |
+| 100, 15 | 432 | 9 | 7.3 | 10.8 |
+| 200, 15 | 232 | 11 | 10.4 | 18.2 |
+| 100, 40 | 2,186, falling behind | 11 | 12.6 | 15.5 |
+| 200, 40 | 8,668, falling behind | 11 | 13.0 | 23.9 |
+| 100 of 5,000 keys, 40 | 10,152, falling behind | 234 | 15.0 | 29.6 |
+
+The other group's p99 was 3.3 to 4.6 ms, and is 4.1 to 5.1. From the 64th tombstone until the next flush, a range is now listed up to 1 MiB of
+keys. An occasional large range keeps its cheap tombstone, and frequent ones cost about as much as writing their keys did.
+
+**What remains.** A group that clears a range and refills it with over 16 KiB of keys, more than 128 times between two flushes, still waits. Its search
+would pass all earlier deletions, and longer lists of written keys would stay in the memory of idle groups. Flushing earlier and without a wait was rejected
+on paper: that disk allows only about 60 tombstones a second either way.

@@ -45,7 +45,7 @@ On the cell's machines, `Apply` then took 15.5% of the CPU time, all reads 3.7%,
 
 ## What remains
 
-- **A bulk fill takes about twice as long as at 91aca88.** It took 40 s before these changes too (one run on a busy machine), so the likely cause is the
+- **A bulk fill takes about twice as long as at 91aca88.** [The cause](pebble-background-work.md) was found later. It took 40 s before these changes too (one run on a busy machine), so the likely cause is the
   pacing of flushes and compactions. A host uses only 0.65 cores during it: 28% compacts, 22% adds the values to the cache, 18% writes and
   syncs pieces, and 10% flushes. A fill of 3 GiB took 137 s against 50 (one run, on a machine that waited for its host's CPUs).
 - **One run in three still had a p99 of 109 ms after the fill.** Its machine waited 136 s for its host's CPUs, so that may be noise. It has no profile.
