@@ -189,11 +189,6 @@ func (c *Client) writeRequests(ctx context.Context, connection *clientConnection
 // alarmMargin makes an alarm that is set just before a sleep end after it.
 const alarmMargin = 20 * time.Microsecond
 
-func sleepPrecisely(alarm *rawio.Alarm, delay time.Duration) {
-	alarm.SetDelay(delay + alarmMargin)
-	time.Sleep(delay)
-}
-
 // takeRequests waits until the next write of connection is due, and exchanges its sendBuffer for empty. The wait lets
 // requests share a packet and the host's wake-up. A full write gains nothing from it.
 func (c *Client) takeRequests(connection *clientConnection, empty []byte, alarm *rawio.Alarm) (requests []byte) {
@@ -204,10 +199,9 @@ func (c *Client) takeRequests(connection *clientConnection, empty []byte, alarm 
 	if delay > 0 && len(connection.sendBuffer) < flushBytes {
 		c.mutex.Unlock()
 		if isPrecise {
-			sleepPrecisely(alarm, delay)
-		} else {
-			time.Sleep(delay)
+			alarm.SetDelay(delay + alarmMargin)
 		}
+		time.Sleep(delay)
 		c.mutex.Lock()
 		age = time.Since(connection.openedAt)
 	}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/listen"
@@ -16,10 +15,8 @@ import (
 // connectionSet is what the connections of one listener share, so that an idle one needs no goroutine: the wait for
 // input, and the wait for the results of library calls.
 type connectionSet struct {
-	server      *Server
-	completions *termraft.CompletionQueue[*serverCall]
-	// callCount counts the calls whose results the dispatcher has yet to take from completions.
-	callCount    atomic.Int64
+	server       *Server
+	completions  *termraft.CompletionQueue[*serverCall]
 	watchMonitor *watchMonitor
 	// getPoller starts the poller for the first connection that has a socket. It returns nil if that has failed.
 	getPoller func() *listen.Poller
@@ -112,5 +109,33 @@ func (s *connectionSet) visitConnections(visit func(*serverConnection)) {
 	s.mutex.Unlock()
 	for _, c := range connections {
 		visit(c)
+	}
+}
+
+// dispatchCompletions passes results to their connections. It runs none of the service's code and writes to no socket,
+// because either may block. Writers start after the whole batch, so that each connection needs one write for it.
+func (s *connectionSet) dispatchCompletions(ctx context.Context) {
+	var completions []termraft.Completion[*serverCall]
+	var connections []*serverConnection
+	for {
+		var err error
+		if completions, err = s.completions.Receive(ctx, completions); err != nil {
+			return
+		}
+		s.watchMonitor.recordCompletions(completions)
+		for index := range completions {
+			completion := &completions[index]
+			call := completion.Tag
+			call.result, call.err, call.duration = completion.Result, completion.Err, completion.Duration
+			if c := call.connection; c.addCompletion(call) {
+				connections = append(connections, c)
+			}
+		}
+		for _, c := range connections {
+			c.startOutput()
+		}
+		clear(completions)
+		clear(connections)
+		connections = connections[:0]
 	}
 }

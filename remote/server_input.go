@@ -182,7 +182,6 @@ func (c *serverConnection) startCall(request *wireRequest) error {
 	}
 	group := replica.Group.WithOptions(termraft.CallOptions{Priority: priority, Caller: c.callerID})
 	c.inFlightCount.Add(1)
-	c.set.callCount.Add(1)
 	call, _ := serverCallPool.Get().(*serverCall)
 	call.connection, call.id, call.opcode, call.querier = c, request.id, request.opcode, replica.Querier
 	call.group, call.hasBarrier = replica.Group, request.options.minTerm == 0 || !request.opcode.isRead()

@@ -32,12 +32,7 @@ func (p *Pacer) RecordReply(latency, hostTime time.Duration) {
 	if roundTrip := latency - hostTime; roundTrip > 0 && (p.leastRoundTrip == 0 || roundTrip < p.leastRoundTrip) {
 		p.leastRoundTrip = roundTrip
 	}
-	p.latency = smoothLatency(p.latency, latency)
-}
-
-// smoothLatency returns mean after a call that has taken latency.
-func smoothLatency(mean, latency time.Duration) time.Duration {
-	return mean + (min(latency, 2*latencyDivisor*MaxWriteInterval)-mean)/latencySmoothing
+	p.latency += (min(latency, 2*latencyDivisor*MaxWriteInterval) - p.latency) / latencySmoothing
 }
 
 // GetDelay returns how long the next write must wait after the monotonic time now, with callCount calls in flight.
