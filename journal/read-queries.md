@@ -42,6 +42,8 @@ leader's round delays a handover, without which a storm of step-downs could star
 A read of a busy group waits for the entries that were in flight at the leader. The leader then sends that host its commit reports at
 once, instead of waiting up to ET/200 for another message.
 
+A query now goes to the fewest voters first: see [holds at a light load](light-load.md).
+
 ## Results
 
 One run each, on four cores of a busy machine.

@@ -14,6 +14,8 @@ other without a gap. Where a write is shorter than the interval, the frames wait
 The interval is twice the least round trip, from 0.7 to 3 ms, divided by the spare cores. With a spare core it is never longer than the earlier rule's. It is never shorter
 than the links' queue delay or 0.4 ms. The spare cores are the idle time of the permitted cores in `/proc/stat`, limited by what `GOMAXPROCS` leaves.
 
+The round trip has since become that to the nearest peer: see [holds at a light load](light-load.md).
+
 | Input that was considered | Why it is not enough |
 |---|---|
 | The round trip alone | Zones 2 ms apart and a tunnel that costs 1.5 ms of CPU time look the same |
