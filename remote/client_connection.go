@@ -39,6 +39,8 @@ type clientConnection struct {
 	receivedAge atomic.Int64
 	// Checks of the monitor since the last successful reply, and since the last reply, while attempts were pending.
 	stalledCheckCount, silentCheckCount int
+	// unansweredCheckCount is silentCheckCount without the events of watches, which do not show that requests arrive.
+	unansweredCheckCount int
 	// answeredSentAt is the latest start of an attempt that has had a reply.
 	answeredSentAt time.Time
 	// queriedSentAt is the latest start of a read whose Query has answered, and queriedAt the time of the last such reply.
@@ -230,24 +232,24 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
-	connection.silentCheckCount = 0
-	hasLookup, hasAttempt := false, false
+	hasLookup, hasAttempt, isHostIdle := false, false, true
 	for index := range replies {
 		reply := &replies[index]
 		if reply.id == controlID {
 			c.detachConnection(connection, now)
 		}
 		if reply.opcode == opcodeReportProgress {
-			connection.progressReportedAt = now
+			connection.progressReportedAt, connection.unansweredCheckCount = now, 0
 		}
 		attempt, ok := connection.attempts[reply.id]
+		isHostIdle = isHostIdle && !ok && reply.isWatchHeartbeat()
 		if !ok {
 			if stream := connection.streams[reply.id]; stream != nil {
 				stream.handleReply(reply)
 			}
 			continue
 		}
-		hasAttempt = true
+		hasAttempt, connection.unansweredCheckCount = true, 0
 		if attempt.call.opcode == opcodeWatch && connection.features&featureOptions == 0 {
 			reply.Reply = newFailure(termraft.NotLeader, errWatchUnsupported)
 		} else if attempt.call.opcode == opcodeWatch && reply.Err == nil {
@@ -266,6 +268,12 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 			connection.stalledCheckCount = 0
 		}
 		c.endAttempt(connection.endpoint, attempt, reply, true, now)
+	}
+	// No reply waits behind a heartbeat, and the host sends those even if no request reaches it.
+	if isHostIdle {
+		connection.hasInput.Store(false)
+	} else {
+		connection.silentCheckCount = 0
 	}
 	if !connection.isCurrent() && len(connection.attempts) == 0 {
 		c.failConnection(connection, termraft.ErrClosed)

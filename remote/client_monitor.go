@@ -201,6 +201,9 @@ func (c *Client) checkConnections() {
 			continue
 		}
 		connection.silentCheckCount += c.monitor.stride
+		if connection.isEstablished {
+			connection.unansweredCheckCount += c.monitor.stride
+		}
 		if connection.stalledCheckCount += c.monitor.stride; c.isStalled(connection) {
 			connection.setHealth(false)
 			stalled = append(stalled, connection)
@@ -211,7 +214,11 @@ func (c *Client) checkConnections() {
 		if !connection.isEstablished && connection.isDialled.Load() {
 			limit = handshakeCheckLimit
 		}
-		if connection.silentCheckCount > limit {
+		isSilent := connection.silentCheckCount > limit
+		if !isSilent { // a reply may wait behind events, so they extend the limit, but only once
+			limit += int(c.config.RetryTimeout / c.getMonitorInterval())
+		}
+		if isSilent || connection.unansweredCheckCount > limit {
 			err := fmt.Errorf("%w: no reply for %v", termraft.ErrTimeout, time.Duration(limit)*c.getMonitorInterval())
 			if cause := c.describeDial(connection); cause != nil {
 				err = fmt.Errorf("%w: %w", err, cause)
@@ -227,9 +234,12 @@ func (c *Client) checkConnections() {
 // the requests behind it move to another connection.
 func (n *clientConnection) creditTransfers() {
 	if n.hasReadChunk.Swap(false) {
-		n.silentCheckCount, n.stalledCheckCount = 0, 0
+		n.silentCheckCount, n.stalledCheckCount, n.unansweredCheckCount = 0, 0, 0
 	}
-	if hasInput := n.hasInput.Swap(false); n.hasWrittenChunk.Swap(false) || hasInput && n.isEstablished {
+	if n.hasWrittenChunk.Swap(false) {
+		n.silentCheckCount, n.unansweredCheckCount = 0, 0
+	}
+	if n.hasInput.Swap(false) && n.isEstablished {
 		n.silentCheckCount = 0
 	}
 }

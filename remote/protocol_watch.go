@@ -105,3 +105,8 @@ func decodeEvent(data []byte) (event termraft.Event, rest []byte, err error) {
 	}
 	return event, data[end:], nil
 }
+
+// isWatchHeartbeat reports whether r is a heartbeat, or the report of a cursor that can replace one.
+func (r *wireReply) isWatchHeartbeat() bool {
+	return r.opcode == opcodeWatch && r.Err == nil && (len(r.Value.Data) == 0 || termraft.EventKind(r.Value.Data[0]) == eventProgress)
+}

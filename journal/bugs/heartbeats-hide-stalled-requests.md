@@ -7,10 +7,11 @@
 - **Cause:** Any input resets `silentCheckCount`, in `handleReplies` and in `creditTransfers`, so heartbeats and events keep the connection from
   being closed after 3 ET. They continue after the watch has moved, because its cancellation is stalled too. The connection stays its endpoint's, so
   that host is not dialled again. After `RetryTimeout`, nothing else ends a proposal, or a read that no later request has overtaken.
-- **Fix:** None yet. A trial added a count of checks that only replies to attempts, reports of an upload's progress and chunks of large frames
-  reset, and closed the connection at `RetryTimeout` plus 3 ET. The calls below then failed after 13 s. It was not tried to ignore bare heartbeats,
-  which show that the host had no reply to write; that should close the connection after 3 ET, and let the calls succeed.
-- **Test:** None yet.
+- **Fix:** A heartbeat or a report of a cursor shows that the host had no reply to write, so it no longer counts as input while attempts wait. The
+  connection closes after 3 ET, as one without a watch does. A reply can wait behind events, so those still count, but a connection that has
+  answered no attempt for `RetryTimeout` plus 3 ET is closed too.
+- **Limit:** With a steady stream of events on each stalled connection, calls end as `Unknown` after 13 s instead of succeeding on a new one.
+- **Test:** `TestCallEndsAlthoughItsStalledConnectionHasAWatch`.
 
 ## Steps
 
