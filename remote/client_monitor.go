@@ -100,6 +100,10 @@ func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
 	m := &c.monitor
 	decayCount := latencyDecayTime.ToDuration(c.config.ElectionTimeout) / max(now.Sub(m.completedAt), 1)
 	decayCount = min(max(decayCount, minLatencyDecayCount), maxLatencyDecayCount)
+	// Such a latency also delays the failover of watches.
+	if 2*m.recentLatency > c.config.WatchTimeout {
+		decayCount = minLatencyDecayCount
+	}
 	m.recentLatency, m.completedAt = max(latency, m.recentLatency-m.recentLatency/decayCount), now
 	if m.quietCount = 0; m.stride > 1 {
 		c.setStride(1, now)
