@@ -39,7 +39,7 @@ type ClientConfig struct {
 	// RetryTimeout is the time after Send within which attempts may start. The default is 10 s.
 	RetryTimeout time.Duration
 	// WatchTimeout is the silence of a host after which its watches move to another. An idle connection with a watch gets a
-	// heartbeat after 60% of that time, which costs its host a packet, so raise it for thousands of clients on each host.
+	// heartbeat after 55% of that time, which costs its host a packet, so raise it for thousands of clients on each host.
 	// The default is ElectionTimeout.
 	WatchTimeout time.Duration
 	// MaxInFlight is the number of unfinished requests beyond which Send fails with termraft.ErrOverloaded. The default
