@@ -35,8 +35,18 @@ Damage to a frame and to its copy used to be reported if a later frame existed. 
 that for a torn tail. The write of a copy therefore repeats the frames in flight, which costs bytes and no operation: 6.0 device bytes for a payload byte instead of 4.3.
 Any two damaged writes are now repaired, except the last frame and its copy, as before.
 
-Two things are weaker. A frame, its copy and the later writes of copies can all be damaged while only a later frame is intact. That equals a plain power loss, so no overlap can detect it, while
-sealed writes in sequence did. And a commit by a sealed majority is now the usual one, so the known issue of the last frame and its copy concerns more entries: each, until a fourth voter has stored it.
+No new set of damaged writes loses an entry. Take three overlapping frames that were acknowledged as sealed, and a power loss:
+
+| Version | Sets of erased writes that lose a frame without a report | Shown by |
+|---|---|---|
+| 74e2e426, which seals them by a late copy | Any one of the three frames, and the last write of a copy | Erasing those two: recovery had 0, 1 and 2 of the 3 frames, and reported nothing |
+| Now | Only one of the three frames, and its own and all later writes of copies | `TestOverlappingFrameIsLostOnlyWithAllWritesThatHoldIt` tries all 64 sets, and every other one is repaired |
+
+Each set of the second row contains one of the first. With `SealEveryWrite` nothing overlaps, as before, which `TestWritesDoNotOverlapIfAllMustBeSealed` checks.
+
+That comparison counts whole writes, and says nothing about frequency. The first row needed a leader's request; between frames that were sealed in sequence, the later header revealed the damage. If all
+instances of an overlapped frame are damaged, a later frame and its own copy now reveal nothing, since that equals a plain power loss. And a commit by a sealed majority is now the usual one on a busy host, so
+the known issue of a frame and its copy concerns more entries: each, until a fourth voter has stored it.
 
 ## Gains
 

@@ -36,6 +36,7 @@ var sealDefects = []defect{
 	{"earlier write completes a vote", "raft/storage.go", "r.stateWriting && r.stateSlot != slot", "false"},
 	{"truncation keeps the ends of writes", "raft/log.go", "min(l.writeEnds[slot], last)", "l.writeEnds[slot]"},
 	{"copy overlaps before the finalization", "loop/seal.go", " && !l.environment.NeedsCopies()", ""},
+	{"required copy overlaps", "wal/batch.go", "b.isUnsealed || !b.needsSeal &&", "b.isUnsealed || (b.requiresCopy || !b.needsSeal) &&"},
 	{"small writes are unsealed", "loop/seal.go", "prefersCopy || ", "prefersCopy && false || "},
 	{"two primary writes overlap", "loop/overlap.go", "if d.getWrite(age).isPrimary {", "if age < 0 {"},
 }

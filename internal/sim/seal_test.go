@@ -265,6 +265,20 @@ func TestSealedWritesOverlapOnlyAfterTheFinalization(t *testing.T) {
 	})
 }
 
+func TestWritesDoNotOverlapIfAllMustBeSealed(t *testing.T) {
+	settings := getBatchSettings(5)
+	settings.maxWritesInFlight, settings.maxSealedBytesInFlight, settings.sealsEveryWrite = 3, 1<<20, true
+	runBatchScript(t, settings, func(s *script) {
+		s.getHost(2).disk.extraDelay = commitDelay / 2
+		for range 100 {
+			s.getReplica(1).propose(0)
+			s.runFor(commitDelay / 5)
+		}
+		count := s.getStats(2).OverlappingSyncs.Load()
+		s.require(count == 0, "%d writes have overlapped despite sealsEveryWrite", count)
+	})
+}
+
 func TestHostSealsEveryWriteIfConfigured(t *testing.T) {
 	settings := getBatchSettings(3)
 	settings.sealsEveryWrite = true

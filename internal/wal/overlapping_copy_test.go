@@ -143,6 +143,28 @@ func TestOverlappingFramesSurviveDamageToAnyTwoWritesButThoseOfTheLast(t *testin
 	}
 }
 
+func TestOverlappingFrameIsLostOnlyWithAllWritesThatHoldIt(t *testing.T) {
+	o, writes := newOverlappingCopies(t)
+	for range writes {
+		o.finishWrite()
+	}
+	o.memory.Crash(nil)
+	for erasedSet := range 1 << (2 * len(writes)) {
+		image, hasErasedFrame, areCopiesErased := o.memory.Clone(), false, true
+		for writeIndex := 2*len(writes) - 1; writeIndex >= 0; writeIndex-- {
+			isErased, isCopy := erasedSet&(1<<writeIndex) != 0, writeIndex%2 == 1
+			if isErased {
+				eraseWrite(t, image, writes, writeIndex)
+			}
+			areCopiesErased = areCopiesErased && (isErased || !isCopy)
+			hasErasedFrame = hasErasedFrame || !isCopy && isErased && areCopiesErased
+		}
+		if lastIndex, loss := o.recoverImage(image); !hasErasedFrame && (lastIndex != o.finishedIndex || loss != wire.LossNone) {
+			t.Errorf("without the writes %06b, Loss is %d and the last index %d, expected none and %d", erasedSet, loss, lastIndex, o.finishedIndex)
+		}
+	}
+}
+
 func TestLogKeepsTheCopiesOfOverlappedFrames(t *testing.T) {
 	o, writes := newOverlappingCopies(t)
 	for range writes {
