@@ -291,3 +291,20 @@ func TestRareRequestsForgetASlowReplySoonerThanFrequentOnes(t *testing.T) {
 		})
 	}
 }
+
+func TestWorkerFollowsLastingLeadersWithinItsBudget(t *testing.T) {
+	const leaderCount, requestsPerLeader = 30, 6
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t, termrafttest.Config[*commandList]{HostCount: 5, VoterCount: 5})
+		client := c.newClient(ClientConfig{}, 1, 2, 3)
+		counter := countConnections(client)
+		for index := range termraft.HostID(leaderCount) {
+			c.SetLeader(testGroup, 1+index%5)
+			counter.runWorker(t, client, requestsPerLeader)
+		}
+		limit := int64(1 + dialsPerRoute + leaderCount*requestsPerLeader/repliesPerDial)
+		if count := counter.dialCount.Load(); count <= dialsPerRoute || count > limit {
+			t.Errorf("%d dials, expected %d to %d", count, dialsPerRoute+1, limit)
+		}
+	})
+}
