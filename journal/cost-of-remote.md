@@ -72,7 +72,8 @@ The changes were then compared in virtual time, with 100 workers that send two r
 | And a latency above half of `WatchTimeout` counts for 8 replies, as before (kept) | 3.5 | 3.5 | 1.0 |
 
 **Costs.** When a slow host hands over its groups, a worker stays a second longer: the mean of that case rose from 13.0 to 14.4 ms. After a reply of
-125 to 500 ms, a worker's stall timeout stays raised for up to four times as long.
+over 125 ms, a worker's stall timeout stays raised for up to four times as long. With ten calls a second, a host that pauses 3 s after a query of 2 s is left
+after 0.55 s instead of 0.3. Without the last row that took 1.4 s, and the client's watch moved after 1.36 s instead of 0.92.
 
 **The real overload gains less.** In one pair of runs of 18 s, dials for copies fell from 3,451 to 315, but those after stalls rose from 3,267 to 5,076, in a run that was slower.
 A worker has too few replies to see an overload coming, so its first request that takes ET/4 dials, as the failover requires.
