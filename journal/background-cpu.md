@@ -48,3 +48,16 @@ processor 5 times. Both survivors are in every quorum, and all three hosts share
 
 The yield in saves has no gain of its own that was measured. While three hosts each saved 150 states of 10 MiB on a busy machine (one run), the p99 was 4.2 ms, and
 8.1 ms in a second round, which also deletes the first one's files, against a calm 5.1. The slow writes were in the disk, and none waited long for a processor.
+
+## At full size
+
+These ran at e4737e78 on a machine with a load average of about 200, and on its one disk. d4f25662 was not run beside them; its figures are from
+[pebble-restore.md](pebble-restore.md#the-rate-of-a-rebuild) and [io-budget.md](io-budget.md#results).
+
+| 300 groups of 10 MiB | p99; calm, in ms | Duration, s | d4f25662 |
+|---|---|---|---|
+| Rebuild, on six cores with priority over other work, twice | 19; 7.1. 18; 7.6 | 21, 18 | 179; 25, in 23 s |
+| The same, on six shared cores | 51; 11 | 26 | |
+| Snapshots of all hosts in memory, with priority: the first, the second | 5.5, 11; 4.8 | 16, 24 | 9.8, 38; 3.4 |
+
+**The rebuild and the second round of snapshots miss the target of twice the calm p99,** at 2.3 to 2.7 times. The traces above point to the shared disk. These runs have no trace.
