@@ -90,3 +90,25 @@ Each part by itself, there, on a shared machine and before copies were repeated:
 |---|---|
 | Frames every 0.5 ms, and copies as a slower stream beside them | Each batch would need two acknowledgements, and packets cost more than the 0.25 ms that it saves |
 | A controller that probes the volume with copies | Each probe of a saturated volume is a tail of its own |
+
+## The other costs of the fixes
+
+| Suspect | Measurement |
+|---|---|
+| A frame above 4 MiB is always sealed | On a shared disk, 4.03 MiB take 6.7, 6.5 and 6.3 ms, and 3.97 MiB 5.7, 5.6 and 5.5. Only a backlog or a large entry makes such a frame |
+| The second CRC of a session command | 15 to 33 ns up to 512 bytes, and 420 ns for 15,000, on each replica |
+| `TransferLeadership`, whose p99 was 55 to 97 ms in one run | Not reproduced. In 900 calls on five idle hosts it was 4.8, 7.0 and 7.6 ms, and 7.2, 6.8 and 7.6 at d4f25662 |
+| One host down was slower than sealing every write | Not traced. At that load the default now seals every write |
+| Large page-cache folios, because Linux charges a host 260 KiB for each write | Only an accounting: on ext4 in Linux 6.18, a write of 8 KiB sends 8 KiB to the device, and takes the same CPU time as without them |
+
+## What stands in the way
+
+| Target for p99 | Now | Measurement |
+|---|---|---|
+| Cloud, 60,000/s: half of etcd/raft's | 0.62, 0.48 and 0.53 of it | The floor, which has no protocol and no forwarding, is at 0.40 to 0.46. A spacing of 0.75 ms gains about 0.1 ms at the median, but leaves the volume few operations |
+| Real disk, 60,000/s: 3.4 ms | 4.1 to 4.5 | The floor's median is 1.2 ms and ours 2.7, with either commit rule. A progress marker a hundred times as rarely changes nothing: 4.7, 4.2, 4.3. We did not split the rest among forwarding and holds |
+| Real disk, 450,000/s: 10 ms | 22 to 33 | On the NVMe volume p99 is 37 and 46, and 35 and 36 with `GOGC=off`. With `GOMAXPROCS=4` on the same two cores the median falls from 9.2 to 6.3 ms, and p99 is 21 and 62. So goroutines wait for two processors. Waiting 20 ms for the fast quorum gains nothing: 22, 32, 41 |
+| 3,000 groups at 600,000/s: 10 ms | 29, in the one quiet run | On the NVMe volume, `GOGC=off` takes p99 from 74 and 65 to 25 and 45. Of 600 allocated bytes for a commit, about 460 are the future, its data and its queue item, which `CompletionQueue.Propose` avoids |
+
+Both profiles at the high rates are flat: `memmove` has 7 to 9%, from ten callers, system calls 7 to 10%, and records that leave the fast path under 2%. The buffer of the copies grew by
+quarters. It now doubles, which took its garbage in one run at 450,000/s from 78 to 46 MB.
