@@ -433,3 +433,30 @@ func checkDamageToTheSecondRestoredFrame(t *testing.T) {
 		require.NoError(t, checkEntry(reopened, busyGroupID, 3))
 	}
 }
+
+// See journal/bugs/restored-frame-of-a-retired-segment.md.
+func TestLastFramesAreRestoredAlthoughTheyRetireTheSegmentOfTheFirst(t *testing.T) {
+	memory := newTestMemory()
+	log, _ := openTestLog(t, newTestOptions(memory, newRandom(1)))
+	var batch Batch
+	batch.PutPeerState(wire.PeerState{Host: 2}) // it keeps no segment alive
+	require.NoError(t, log.Write(&batch), log.Write(&batch))
+	frames, firstCopy := []storedFrame{locateLastFrame(log)}, log.copies.lastCopy
+	log.writeOffset = 0
+	require.NoError(t, writeBusyEntry(log, 1))
+	frames = append(frames, locateLastFrame(log))
+	log.copies.overlappedCopies[0] = firstCopy // so that it is not overwritten
+	require.NoError(t, writeBusyEntry(log, 2))
+	if log.lastFrame.oldestFrame != log.lastFrame.number-1 {
+		t.Fatalf("oldestFrame is %d in frame %d, expected its predecessor", log.lastFrame.oldestFrame, log.lastFrame.number)
+	}
+	memory.Crash(nil)
+	for _, damaged := range append(frames, locateLastFrame(log)) {
+		damaged.applyDamage(t, memory, newRandom(1))
+	}
+	requireRepairThroughPowerLosses(t, memory.Clone(), newRandom(1), 2)
+	log, _ = openTestLog(t, newTestOptions(memory, newRandom(2)))
+	require.NoError(t, checkEntry(log, busyGroupID, 1), checkEntry(log, busyGroupID, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4))
+	memory.Crash(nil)
+	requireEntriesWithoutLoss(t, memory, 4)
+}

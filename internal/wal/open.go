@@ -212,7 +212,8 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		lastFrames = []frame{{}}
 	}
 	originalOrdinal := l.index.getNewestOrdinal()
-	l.index.segments = slices.Clone(l.index.segments[:len(l.index.segments)-len(r.copiedFrames)])
+	// The last copied frame may have retired the first ones, which recovery has then not replayed.
+	l.index.segments = slices.Clone(l.index.segments[:max(len(l.index.segments)-len(r.copiedFrames), 0)])
 	l.writtenBytes = l.countUsedBytes()
 	reusableFiles, otherFiles := r.partitionUnusedFiles(l.files)
 	if l.marker == r.lastFrame.getMarker() {
