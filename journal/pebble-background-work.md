@@ -25,10 +25,22 @@ The prototype of the wait used a `timerfd`. With `internal/yield` and a quarter 
 | The whole load, on reserved cores of a busy machine | s | Written by the three hosts, GiB |
 |---|---|--:|
 | Before | 32.7, 40.5, 34.0 | 10.8 |
-| Now | 21.6, 22.3, 22.6 | 10.3 |
+| Every job yields | 21.6, 22.3, 22.6 | 10.3 |
+| **A job yields until it falls behind,** measured while tests used the disk too | 23.1, 27.3, 22.9 | 10.6 |
 | 91aca88 | 21.5, 21.6, 19.5 | 13.8 |
 
 A host now uses 1.4 of its two cores. In a profile before the change, flushes and compactions took 54% of its CPU time, and the cache of values 18%.
+
+Yielding without a limit starved the flushes of a saturated host. A job now stops once it takes pieces of 2 MiB: a flush when a quarter of a memtable has
+been written since its start, and a compaction at six sublevels. With 300 MiB on tmpfs, the p99 of read-modify-writes was, in ms:
+
+| A job yields | 120,000 a second | 240,000 a second, near the limit |
+|---|---|---|
+| Never | 68, 65, 52 | 3,805, 375, 213 |
+| Always | 40, 43, 104 | 329, 6,262, 289 |
+| **Until it falls behind** | 35, 49, 30 | 127, 259, 135 |
+
+In an earlier pair of runs at 240,000, never yielding had 148 and 130, and always yielding 3,414 and 1,745.
 
 ## The cell
 

@@ -30,6 +30,8 @@ type pacedFile struct {
 	buffer, spareBuffer []byte
 	// pieceBytes is zero between two pieces.
 	pieceBytes int
+	// isUrgent says that the job has fallen behind. On a saturated host, yielding would then stall all writes.
+	isUrgent bool
 	// pieceResult is nil unless a piece is in progress.
 	pieceResult chan error
 	// err is kept, because the file then lacks bytes that an earlier Write has accepted. The file is closed with it,
@@ -39,9 +41,11 @@ type pacedFile struct {
 
 // Write implements io.Writer.
 func (f *pacedFile) Write(data []byte) (int, error) {
-	f.pacer.YieldIfDue() // Pebble's encoder waits meanwhile
 	if f.pieceBytes == 0 {
 		f.selectPieceSize()
+	}
+	if !f.isUrgent {
+		f.pacer.YieldIfDue() // Pebble's encoder waits meanwhile
 	}
 	if f.buffer == nil {
 		f.buffer = (*pieceBuffers.Get().(*[]byte))[:0]
@@ -59,7 +63,8 @@ func (f *pacedFile) Write(data []byte) (int, error) {
 }
 
 func (f *pacedFile) selectPieceSize() {
-	f.pieceBytes = max(f.database.disk.Load().GetPieceBytes(), f.database.flusher.getMinPieceBytes(f.category))
+	minBytes := f.database.flusher.getMinPieceBytes(f.category)
+	f.pieceBytes, f.isUrgent = max(f.database.disk.Load().GetPieceBytes(), minBytes), minBytes >= urgentPieceBytes/2
 }
 
 func (f *pacedFile) startPiece(syncFile func() error) {
