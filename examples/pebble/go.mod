@@ -4,8 +4,8 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0-20270110135908-dc64fa8f2d14
-	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0-20270110135908-dc64fa8f2d14
+	github.com/lorimer-scheduling/termraft v0.0.0-20270110141545-0c93fb31bd46
+	github.com/lorimer-scheduling/termraft/pebblestore v0.0.0-20270110141545-0c93fb31bd46
 	golang.org/x/sync v0.25.0
 )
 
