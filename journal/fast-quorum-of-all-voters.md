@@ -68,6 +68,7 @@ could not produce those rates. Also, a leader must count unsealed acknowledgemen
 
 The fast quorum wins clearly where the volume's bandwidth is the limit: a quarter of the median at 550,000/s. At 60,000/s sealing has the better p99, by 6% with all hosts up and
 by a fifth with one down. So the fast quorum stays. Why it is slower than sealing with one host down, when both seal every write, is not traced.
+A third design, [overlapping copies](overlapping-copies.md), was faster than both at 60,000/s, but less safe.
 
 ## Wrong guesses
 

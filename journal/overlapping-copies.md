@@ -1,9 +1,11 @@
-# Small writes are sealed, and their copies overlap
+# Overlapping copies of small writes: built, measured and rejected
+
+The commits from 0b44f2b3 to 5fed7ec8 have this design, with its model and tests. It was removed, because [it loses an entry](#why-it-was-rejected) under a fault that the log otherwise reports.
 
 ## Problem
 
 [A fast quorum of all voters](fast-quorum-of-all-voters.md) waits for the slowest of five hosts. A sealed majority waits for the third, but a sealed write
-overlapped no other, so an entry also waited for the rest of the previous write. The default moved between the two, and paid a timeout at each move.
+overlaps no other, so an entry also waits for the rest of the previous write. The default moves between the two, and pays a timeout at each move.
 
 ## What was built
 
@@ -17,7 +19,7 @@ overlapped no other, so an entry also waited for the rest of the previous write.
 | What a copy holds | The frames in flight too | See below |
 | A start | Also rewrites the frames that a restored copy has overlapped, and patches a torn frame before a valid one | They may be in the page cache alone, and the valid one may have been acknowledged |
 
-The commit rule is unchanged. [frame_copies.pml](../spec/frame_copies.pml) shows that such a write is sealed as `commit.pml` assumes, in 578,966 states.
+The commit rule is unchanged. The model `spec/frame_copies.pml` of those commits shows that such a write is sealed as `commit.pml` assumes, in 578,966 states.
 
 | Rule | Switch | Without it |
 |---|---|---|
@@ -29,31 +31,24 @@ The commit rule is unchanged. [frame_copies.pml](../spec/frame_copies.pml) shows
 The model has no damaged copies, repeated copies or failed writes. `wal/overlapping_copy_test.go` has those. In three of eleven seeds the simulator's hosts seal by themselves, and
 its audits also erase their last sealed frames.
 
-## Damage to two writes
+## Why it was rejected
 
-Damage to a frame and to its copy used to be reported if a later frame existed. An overlapping frame proves nothing about its predecessor, so the first version took
-that for a torn tail. The write of a copy therefore repeats the frames in flight, which costs bytes and no operation: 6.0 device bytes for a payload byte instead of 4.3.
-Any two damaged writes are now repaired, except the last frame and its copy, as before.
+Damage to a sealed frame and to its copy is reported if a later frame exists. An overlapping frame proves nothing about its predecessor, so the first version took that for a torn tail. The write of
+a copy then repeated the frames in flight, for 6.0 device bytes for a payload byte instead of 4.3. That repaired any two damaged writes, except the last frame and its copy.
 
-No new set of damaged writes loses an entry. Take three overlapping frames that were acknowledged as sealed, and a power loss:
+**But damage to all three instances of a frame was silent, although the next frame and its copy were intact.** A model showed that on real processes: hosts 4 and 5 are cut off, hosts 1 and 2 lose power, and one command's
+bits are flipped wherever they store it. That lost a committed command in 3 of 3 runs. At 74e2e426 both hosts report the damage, in 3 of 3. No overlap of sealed writes can detect this: the disk equals one after a plain power loss
+that tore the first frame and its copies. `TestDamageToASealedFrameAndAllItsCopiesIsReportedBeforeAnIntactOne` keeps the rule, and fails with those commits.
 
-| Version | Sets of erased writes that lose a frame without a report | Shown by |
-|---|---|---|
-| 74e2e426, which seals them by a late copy | Any one of the three frames, and the last write of a copy | Erasing those two: recovery had 0, 1 and 2 of the 3 frames, and reported nothing |
-| Now | Only one of the three frames, and its own and all later writes of copies | `TestOverlappingFrameIsLostOnlyWithAllWritesThatHoldIt` tries all 64 sets, and every other one is repaired |
-
-Each set of the second row contains one of the first. With `SealEveryWrite` nothing overlaps, as before, which `TestWritesDoNotOverlapIfAllMustBeSealed` checks.
-
-That comparison counts whole writes, and says nothing about frequency. The first row needed a leader's request; between frames that were sealed in sequence, the later header revealed the damage. If all
-instances of an overlapped frame are damaged, a later frame and its own copy now reveal nothing, since that equals a plain power loss. And a commit by a sealed majority is now the usual one on a busy host, so
-the known issue of a frame and its copy concerns more entries: each, until a fourth voter has stored it.
+We had argued that nothing was weaker, because every losing set of writes contains a pair that already loses after a late seal of overlapped frames: one of them, and the last copy. That pair does lose at 74e2e426. But it needs another
+state of the log, so the same fault under the same load had a worse outcome.
 
 ## Gains
 
 A quiet 32-core VM, `bench/peers`, `termraft-blocking-any`, hosts of two cores, 3 s after 3 s. Cells are p50 / p99 in ms of three alternating runs. The rows on the cloud
 volume with two cores ran two clusters at a time.
 
-| Load | Before (c4839221) | After | |
+| Load | Without (c4839221) | With | |
 |---|---|---|---|
 | Cloud, 60,000/s | 4.5 / 7.7, 4.5 / 8.6, 4.4 / 7.8 | 4.2 / 6.8, 4.2 / 6.0, 4.2 / 6.1 | etcd/raft has a p99 of 10.9, 12.5, 11.5, and the floor 5.0 |
 | The same, one host down | 4.6 / 6.8, 4.9 / 8.1, 4.7 / 7.2 | 4.1 / 6.4, 4.2 / 10.6, 4.1 / 6.1 | |
@@ -84,7 +79,7 @@ Each part by itself, there, on a shared machine and before copies were repeated:
 - That a fixed rate, 40 MB/s, could decide when to seal. On a volume of 8 MiB/s that halved the capacity, and three tests of overload failed.
 - That copies on request could always overlap. Overlapping batches stay below the size from which a second sync replaces the copy, so the same three tests failed.
 
-## Options that were rejected on paper
+## Other options, rejected on paper
 
 | Option | Reason |
 |---|---|
@@ -98,15 +93,17 @@ Each part by itself, there, on a shared machine and before copies were repeated:
 | A frame above 4 MiB is always sealed | On a shared disk, 4.03 MiB take 6.7, 6.5 and 6.3 ms, and 3.97 MiB 5.7, 5.6 and 5.5. Only a backlog or a large entry makes such a frame |
 | The second CRC of a session command | 15 to 33 ns up to 512 bytes, and 420 ns for 15,000, on each replica |
 | `TransferLeadership`, whose p99 was 55 to 97 ms in one run | Not reproduced. In 900 calls on five idle hosts it was 4.8, 7.0 and 7.6 ms, and 7.2, 6.8 and 7.6 at d4f25662 |
-| One host down was slower than sealing every write | Not traced. At that load the default now seals every write |
+| One host down was slower than sealing every write | Not traced |
 | Large page-cache folios, because Linux charges a host 260 KiB for each write | Only an accounting: on ext4 in Linux 6.18, a write of 8 KiB sends 8 KiB to the device, and takes the same CPU time as without them |
 
 ## What stands in the way
 
+The experiments in the last column ran with the rejected design, which sealed nothing by itself at the two high rates.
+
 | Target for p99 | Now | Measurement |
 |---|---|---|
-| Cloud, 60,000/s: half of etcd/raft's | 0.62, 0.48 and 0.53 of it | The floor, which has no protocol and no forwarding, is at 0.40 to 0.46. A spacing of 0.75 ms gains about 0.1 ms at the median, but leaves the volume few operations |
-| Real disk, 60,000/s: 3.4 ms | 4.1 to 4.5 | The floor's median is 1.2 ms and ours 2.7, with either commit rule. A progress marker a hundred times as rarely changes nothing: 4.7, 4.2, 4.3. We did not split the rest among forwarding and holds |
+| Cloud, 60,000/s: half of etcd/raft's | 0.70, 0.69 and 0.68 of it, with two clusters at a time | Overlapping copies reached 0.62, 0.48 and 0.53. The floor, which has no protocol and no forwarding, is at 0.40 to 0.46. So the safe choices wait for the slowest of five writes, or for the rest of another |
+| Real disk, 60,000/s: 3.4 ms | 4.3 to 4.6 | The floor's median is 1.2 ms and ours 2.7, with either commit rule. A progress marker a hundred times as rarely changes nothing: 4.7, 4.2, 4.3. We did not split the rest among forwarding and holds |
 | Real disk, 450,000/s: 10 ms | 22 to 33 | On the NVMe volume p99 is 37 and 46, and 35 and 36 with `GOGC=off`. With `GOMAXPROCS=4` on the same two cores the median falls from 9.2 to 6.3 ms, and p99 is 21 and 62. So goroutines wait for two processors. Waiting 20 ms for the fast quorum gains nothing: 22, 32, 41 |
 | 3,000 groups at 600,000/s: 10 ms | 29, in the one quiet run | On the NVMe volume, `GOGC=off` takes p99 from 74 and 65 to 25 and 45. Of 600 allocated bytes for a commit, about 460 are the future, its data and its queue item, which `CompletionQueue.Propose` avoids |
 

@@ -31,8 +31,6 @@ type round struct {
 	// writeCount is the number of writes without a result. hasWriteResult says that one has ended since the last send.
 	writeCount     int
 	hasWriteResult bool
-	// isWriteSealed is loop.Write.IsSealed of the latest write.
-	isWriteSealed bool
 	// writeTime is the duration of the last write that has ended, and meanWriteTime a moving average.
 	writeTime, meanWriteTime time.Duration
 }
@@ -54,11 +52,7 @@ func (r *round) getWriteDeadline() time.Duration {
 	if r.writeCount == 0 {
 		return r.writeStartedAt + r.interval
 	}
-	spacing := minWriteSpacing
-	if r.isWriteSealed { // its copy is a second operation
-		spacing *= 2
-	}
-	return r.writeStartedAt + max(r.interval, spacing, min(r.meanWriteTime/raft.MaxWritesInFlight, hold.MaxInterval))
+	return r.writeStartedAt + max(r.interval, minWriteSpacing, min(r.meanWriteTime/raft.MaxWritesInFlight, hold.MaxInterval))
 }
 
 // distantRoundCost is more than a round costs within a site.
@@ -102,7 +96,7 @@ func (r *round) isWriteEarly(now time.Duration) bool {
 func (r *round) recordOutput(output *loop.Output) {
 	r.isWriteHeld, r.writeCount = output.IsWriteHeld, output.WriteCount
 	if output.Write.Batch != nil {
-		r.writeStartedAt, r.isWriteSealed = r.plannedAt, output.Write.IsSealed
+		r.writeStartedAt = r.plannedAt
 	}
 }
 

@@ -137,8 +137,7 @@ func (h *Host) startEngine(store *storage.Storage, stored *wire.StoredHost) (err
 			Limits: limits, ConfiguredPeers: h.Registry.ListConfiguredContacts(), TakeApplyTimes: h.pool.TakeApplyTimes,
 			AdmissionDelay: h.getAdmissionDelay(), HeldFences: h.Registry.ListHeldFences(),
 			IsRejoining: h.Registry.IsRejoining(), HasNewHistory: hasNewHistory, SealsEveryWrite: config.SealEveryWrite,
-			MaxSealedBytesInFlight: loop.DefaultMaxSealedBytesInFlight,
-			AdoptionErr:            h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
+			AdoptionErr: h.Registry.GetAdoptionError(), ReplacedLineages: h.Registry.RetainReplacedLineages(stored),
 			TakeCPUUsage: func() health.CPUUsage {
 				return health.CPUUsage{Share: usageMeter.TakeShare(), HasJobs: h.JobCounters.Running.Load() > 0}
 			},

@@ -32,8 +32,6 @@ type disk struct {
 	sealedAt  time.Duration
 	// largeSealCount is the number of consecutive sealed batches above maxCopiedBatchBytes, up to the last one.
 	largeSealCount int
-	// meanBytesInFlight is a moving average of the size of a batch times the number of writes in flight.
-	meanBytesInFlight int
 
 	// isWriteRequested comes from RequestWrite.
 	isWriteRequested bool
@@ -56,8 +54,6 @@ type pendingWrite struct {
 	// storedState and peer.Table refer to.
 	isPrimary  bool
 	isUnsealed bool
-	// mayOverlap is Write.MayOverlap.
-	mayOverlap bool
 }
 
 func (d *disk) isWriting() bool { return d.writeCount > 0 }
@@ -155,10 +151,9 @@ func (l *Loop) startWrite() {
 	}
 	l.calls.Load.LogBytes += w.batch.Len()
 	w.isUnsealed = l.selectSeal(&w.batch, isSealRequired)
-	w.mayOverlap = d.maxWriteCount > 1 && (w.isUnsealed || w.batch.CanOverlap() && l.canOverlapCopies())
 	w.startedAt, w.stallsAt = e.Now, l.getRunningTime()+e.ElectionTimeout
 	l.output.Write = Write{
-		Number: d.number, Batch: &w.batch, MayOverlap: w.mayOverlap, IsSealed: !w.isUnsealed, WithdrawalCount: d.withdrawalCount,
+		Number: d.number, Batch: &w.batch, MayOverlap: w.isUnsealed && d.maxWriteCount > 1, WithdrawalCount: d.withdrawalCount,
 		canWithdraw: canWithdraw,
 	}
 }

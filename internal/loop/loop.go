@@ -64,8 +64,6 @@ type Config struct {
 	Limits           Limits
 	// SealsEveryWrite is termraft.Config.SealEveryWrite.
 	SealsEveryWrite bool
-	// MaxSealedBytesInFlight is the mean size of the writes in flight below which the host seals all, without a leader's request.
-	MaxSealedBytesInFlight int
 	// TakeApplyTimes, unless nil, describes the runs of the state machines since its previous call. It must not block.
 	TakeApplyTimes func() health.ApplyTimes
 	// TakeCPUUsage, unless nil, describes the work of the process since its previous call. It must not block.
@@ -151,8 +149,6 @@ type Write struct {
 	Batch  *wal.Batch
 	// MayOverlap says that a later write may follow before the result, so that the driver should try wal.Log.BeginWrite.
 	MayOverlap bool
-	// IsSealed says that the write takes two operations of the device.
-	IsSealed bool
 	// WithdrawalCount is the number of withdrawals that the loop knows of. If the driver has reported more, it drops the write.
 	WithdrawalCount uint64
 

@@ -3,7 +3,7 @@ package loop
 import "slices"
 
 // On a slow disk, a write starts before the previous ones have ended, so that an entry does not wait for the rest of another
-// sync. Only the writes of a healthy log overlap, and a sealed one no unsealed one. See journal/overlapping-writes.md.
+// sync. Only unsealed writes of a healthy log overlap. See journal/overlapping-writes.md.
 
 func (d *disk) hasPrimaryWrite() bool {
 	for age := range d.writeCount {
@@ -17,8 +17,7 @@ func (d *disk) hasPrimaryWrite() bool {
 // canOverlapWrite is canStartWrite while a write is in flight.
 func (l *Loop) canOverlapWrite() bool {
 	d := &l.disk
-	last := d.getLastWrite()
-	if d.writeCount >= min(d.maxWriteCount, len(d.writes)) || !last.mayOverlap || last.isUnsealed && l.isSealRequired() ||
+	if d.writeCount >= min(d.maxWriteCount, len(d.writes)) || !d.getLastWrite().isUnsealed || l.isSealRequired() ||
 		d.err != nil || d.staging.replica != nil || l.peers.HasIdentityChange() || l.isShortOfSpace() {
 		return false
 	}

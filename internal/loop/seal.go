@@ -13,18 +13,6 @@ const minFastQuorumTimeout = 2 * time.Millisecond
 // A burst of up to maxLargeCopyCount such batches is still copied, since a second sync would only delay it.
 const maxCopiedBatchBytes, maxLargeCopyCount = 256 << 10, 2
 
-// DefaultMaxSealedBytesInFlight is so little that a copy delays a commit less than the slowest voter does. On a volume that
-// lacks the bandwidth or the operations for copies, the writes grow beyond it. See journal/overlapping-copies.md.
-const DefaultMaxSealedBytesInFlight = 32 << 10
-
-func (l *Loop) hasSmallWrites() bool {
-	return l.disk.meanBytesInFlight < l.config.MaxSealedBytesInFlight
-}
-
-// canOverlapCopies reports whether sealed writes overlap. Their copies repeat each other, so only small ones do. And a build
-// that may still open the log would take such a copy for proof of its predecessor.
-func (l *Loop) canOverlapCopies() bool { return l.hasSmallWrites() && !l.environment.NeedsCopies() }
-
 // isSealRequired reports whether the next write is sealed, whatever it holds. raft/seal.go describes the rule.
 func (l *Loop) isSealRequired() bool {
 	d, e := &l.disk, &l.environment
@@ -32,9 +20,7 @@ func (l *Loop) isSealRequired() bool {
 	followsPause := e.Now-d.sealedAt >= e.GetHeartbeatInterval()*3/2
 	// A sealed write would overlap no other, and so delay a few percent of the calls. The progress marker replaces it.
 	isOverlapping := d.maxWriteCount > 1 && l.hasRecordsDue()
-	// Where packets are too costly for an early commit, no other call delays the slowest voter, and a copy costs more than that wait.
-	prefersCopy := l.hasSmallWrites() && !e.DisableEarlyCommit
-	return d.isSealDue && !isOverlapping || followsPause || prefersCopy || l.config.SealsEveryWrite || e.MustSeal()
+	return d.isSealDue && !isOverlapping || followsPause || l.config.SealsEveryWrite || e.MustSeal()
 }
 
 // selectSeal decides whether the batch that has just been encoded is sealed. isRequired is the earlier isSealRequired.
@@ -43,7 +29,6 @@ func (l *Loop) selectSeal(batch *wal.Batch, isRequired bool) (isUnsealed bool) {
 	if l.config.SealsEveryWrite {
 		batch.RequireCopy()
 	}
-	d.meanBytesInFlight += (batch.Len()*d.writeCount - d.meanBytesInFlight) / 16
 	isUnsealed = !isRequired && batch.OmitSeal()
 	if d.largeSealCount++; isUnsealed || batch.Len() <= maxCopiedBatchBytes {
 		d.largeSealCount = 0

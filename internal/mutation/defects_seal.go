@@ -35,9 +35,6 @@ var sealDefects = []defect{
 	{"write acknowledges the batches of later ones", "raft/batch_receiver.go", "if b.slot != slot {", "if false {"},
 	{"earlier write completes a vote", "raft/storage.go", "r.stateWriting && r.stateSlot != slot", "false"},
 	{"truncation keeps the ends of writes", "raft/log.go", "min(l.writeEnds[slot], last)", "l.writeEnds[slot]"},
-	{"copy overlaps before the finalization", "loop/seal.go", " && !l.environment.NeedsCopies()", ""},
-	{"required copy overlaps", "wal/batch.go", "b.isUnsealed || !b.needsSeal &&", "b.isUnsealed || (b.requiresCopy || !b.needsSeal) &&"},
-	{"small writes are unsealed", "loop/seal.go", "prefersCopy || ", "prefersCopy && false || "},
 	{"two primary writes overlap", "loop/overlap.go", "if d.getWrite(age).isPrimary {", "if age < 0 {"},
 }
 
@@ -48,15 +45,5 @@ var overlapDefects = []defect{
 	{"start writes only the last overlapping frame again", "wal/recovery.go", "r.tailFrames[0].number <= durableFrame", "true"},
 	{"failed overlapping write keeps its segment", "wal/overlap.go", "l.abandonSegment(p.written.file, p.written.offset)", ""},
 	{"superseded frames hide damage", "wal/frame_copy.go", "slices.ContainsFunc(copies, isRetry)", "isRetry(frame{})"},
-	{"overlapping copy proves its predecessor", "wal/frame.go", "return h.getDurableFrame()", "return h.number - 1"},
-	{"copy of an overlapped frame is overwritten", "wal/frame_copy.go", "l.copies.overlappedCopies[:]...", "byteRange{}"},
-	{"copy omits the overlapped frames", "wal/overlap.go", "p.encodeCopies(o.pending)", "p.encodeCopies(o.pending[len(o.pending)-1:])"},
-	{"pending copy is overwritten", "wal/frame_copy.go", "used = append(used, p.copyRange)", "_ = p"},
-	{"copy overlaps an unsealed frame", "wal/overlap.go", "return !followsUnsealed &&", "return (followsUnsealed || true) &&"},
-	{"overlapping copy keeps a replaced file", "wal/frame_copy.go", "l.overlap.closeSpareWrites()", ""},
-	{"overlapping copy frees a synced seal", "wal/seal.go", "!written.hasOverlappingCopy || written.copied.end == 0", "true"},
-	{"valid frame after a restored one is dropped", "wal/recovery.go", "r.endFrame == 0 && next.hasOverlappingCopy", "false"},
-	{"start omits the frame that a copy has overlapped", "wal/recovery.go", "f.number <= durableFrame ||", "true ||"},
-	{"copies of failed writes hide damage", "wal/frame_copy.go", "c.segmentNumber > end.segmentNumber &&", "len(chain) == 0 && c.segmentNumber > end.segmentNumber &&"},
 	{"unsynced seal replaces a synced one", "wal/seal.go", "s.isLastFrameUnsealed = isUnsealed; !isUnsealed", "s.isLastFrameUnsealed = isUnsealed; true"},
 }

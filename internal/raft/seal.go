@@ -13,9 +13,9 @@ import (
 //
 // An entry therefore commits once a majority has sealed it, or once a fast quorum, which is all voters, has stored it. Every
 // majority then has a voter that keeps the entry, whichever minority forgets its unsealed writes. The two counts are never mixed.
-// A busy host seals all its writes while they are small. Of others it seals only a few a second, while fast quorums answer in time.
-// Otherwise the leader asks its voters to seal every write for a while. Safety depends only on the flag in each acknowledgement,
-// and not on those requests. See journal/fast-quorum-of-all-voters.md and spec/commit.pml.
+// While fast quorums answer in time, hosts seal only a few writes a second. Otherwise the leader asks its voters to seal every
+// write for a while. Safety depends only on the flag in each acknowledgement, and not on those requests. See
+// journal/fast-quorum-of-all-voters.md and spec/commit.pml.
 
 // sealing is a host's part of this.
 type sealing struct {

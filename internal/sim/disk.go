@@ -59,7 +59,7 @@ func (d *disk) crash(w *world, isPowerLoss bool) {
 		d.memory = d.crashImage
 	}
 	d.crashImage, d.crashCountdown, d.hasLostPower = nil, 0, isPowerLoss
-	d.tail.frames, d.tail.sealedFrames = nil, nil // the next start seals them
+	d.tail.frames = nil // the next start seals them
 	if isPowerLoss {
 		d.memory.Crash(w.random)
 	} else {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -14,8 +13,6 @@ import (
 // unsealedTail tracks the frames that have only one synced record. It observes the files, and not what the loop reports.
 type unsealedTail struct {
 	frames []frameLocation
-	// sealedFrames are the last ones before frames. Their copies may prove none of each other durable.
-	sealedFrames []frameLocation
 	// The current write has synced a segment file, and a frame's copy or the seal file.
 	hasFrame, hasSecondRecord bool
 }
@@ -36,18 +33,17 @@ func (t *unsealedTail) observeOperation(operation vfs.Operation, filePath string
 // recordFrame follows each successful write, and reports whether that is sealed.
 func (p *process) recordFrame() (isSealed bool) {
 	t := &p.host.disk.tail
-	if t.hasFrame {
-		frame := frameLocation{durableAt: p.host.world.now}
-		frame.path, frame.start, frame.end = p.storage.Log.LocateLastFrame()
-		t.frames = append(t.frames, frame)
-	}
 	if t.hasSecondRecord {
-		t.sealedFrames, t.frames = append(t.sealedFrames, t.frames...), nil
-		t.sealedFrames = t.sealedFrames[max(len(t.sealedFrames)-wal.MaxWritesInFlight, 0):]
-	} else if t.hasFrame {
-		p.host.world.count("unsealed write")
+		t.frames = nil
 	}
-	return len(t.frames) == 0
+	if t.hasSecondRecord || !t.hasFrame {
+		return len(t.frames) == 0
+	}
+	frame := frameLocation{durableAt: p.host.world.now}
+	frame.path, frame.start, frame.end = p.storage.Log.LocateLastFrame()
+	t.frames = append(t.frames, frame)
+	p.host.world.count("unsealed write")
+	return false
 }
 
 // eraseFrames overwrites frames with zeros. The host may have deleted a file since, which holds nothing then.

@@ -174,7 +174,7 @@ func (h *host) start() {
 		Host:   h.id, ElectionTimeout: s.electionTimeout, DisableBalancing: s.disableBalancing,
 		Random: w.newRandom(), Limits: s.limits, Contacts: p.runner.registry.ListContacts(),
 		GroupsPerTick: s.groupsPerTick, ConfiguredPeers: p.runner.registry.ListConfiguredContacts(),
-		HeldFences: p.runner.registry.ListHeldFences(), SealsEveryWrite: s.sealsEveryWrite, MaxSealedBytesInFlight: s.maxSealedBytesInFlight,
+		HeldFences: p.runner.registry.ListHeldFences(), SealsEveryWrite: s.sealsEveryWrite,
 		TakeApplyTimes: h.getApplyTimes,
 	}
 	p.loop = loop.New(config, &stored, p.getTime())

@@ -49,7 +49,7 @@ func TestSeedsWithLostTails(t *testing.T) {
 	})
 	for _, name := range []string{
 		"unsealed write", "lost an unsealed tail", "two hosts lost their tails", "audit without the unsealed tail", "seal request",
-		"write ended before an earlier one", "overlapping write failed", "copy ended before an earlier write", "audit without the sealed tail",
+		"write ended before an earlier one", "overlapping write failed",
 	} {
 		if t.Logf("%s: %d", name, totals[name]); totals[name] == 0 && *seedCount == 0 {
 			t.Errorf("no seed reached %q", name)
@@ -223,59 +223,6 @@ func TestHostSealsEveryWriteUntilTheUpgradeIsFinalized(t *testing.T) {
 		s.startBatches()
 		totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(50) })
 		s.require(sealedCount == totalCount, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
-	})
-}
-
-func TestHostSealsEveryWriteOnlyWhileWritesAreSmall(t *testing.T) {
-	for maxBytes, isBelowLimit := range map[int]bool{1 << 20: true, 10: false} {
-		t.Run(fmt.Sprint(maxBytes), func(t *testing.T) {
-			settings := getBatchSettings(5)
-			settings.maxSealedBytesInFlight = maxBytes
-			runBatchScript(t, settings, func(s *script) {
-				s.commitBatches(100)
-				totalCount, sealedCount := s.countWrites(2, func() { s.commitBatches(200) })
-				s.require(isBelowLimit && sealedCount == totalCount || !isBelowLimit && sealedCount < totalCount/2,
-					"host 2 has sealed %d of %d writes", sealedCount, totalCount)
-			})
-		})
-	}
-}
-
-func TestSealedWritesOverlapOnlyAfterTheFinalization(t *testing.T) {
-	settings := getBatchSettings(5)
-	settings.maxWritesInFlight, settings.maxSealedBytesInFlight = 3, 1<<20
-	runBatchScript(t, settings, func(s *script) {
-		s.getHost(2).disk.extraDelay = commitDelay / 2
-		countOverlaps := func() uint64 {
-			before := s.getStats(2).OverlappingSyncs.Load()
-			totalCount, sealedCount := s.countWrites(2, func() {
-				for range 100 {
-					s.getReplica(1).propose(0)
-					s.runFor(commitDelay / 5)
-				}
-			})
-			s.require(sealedCount == totalCount, "host 2 has sealed %d of %d writes", sealedCount, totalCount)
-			return s.getStats(2).OverlappingSyncs.Load() - before
-		}
-		s.require(countOverlaps() > 20, "few sealed writes have overlapped")
-		s.getHost(2).process.runner.registry.Update(func(content *identity.Content) { content.MinProtocolVersion = catalogstate.Protocol6Rules })
-		s.getHost(2).process.runner.Wake()
-		s.runFor(4 * commitDelay)
-		s.require(countOverlaps() == 0, "a copy has overlapped in a log that protocol version 6 may open")
-	})
-}
-
-func TestWritesDoNotOverlapIfAllMustBeSealed(t *testing.T) {
-	settings := getBatchSettings(5)
-	settings.maxWritesInFlight, settings.maxSealedBytesInFlight, settings.sealsEveryWrite = 3, 1<<20, true
-	runBatchScript(t, settings, func(s *script) {
-		s.getHost(2).disk.extraDelay = commitDelay / 2
-		for range 100 {
-			s.getReplica(1).propose(0)
-			s.runFor(commitDelay / 5)
-		}
-		count := s.getStats(2).OverlappingSyncs.Load()
-		s.require(count == 0, "%d writes have overlapped despite sealsEveryWrite", count)
 	})
 }
 

@@ -23,8 +23,6 @@ type queuedWrite struct {
 	// A write that has started has pending, or isAlone.
 	pending         *wal.PendingWrite
 	isAlone, hasRun bool
-	// hasCopy says that the Run of pending has synced a second file.
-	hasCopy bool
 }
 
 func (p *process) startWrite(write loop.Write) {
@@ -60,12 +58,7 @@ func (p *process) beginOverlappedWrite(write *queuedWrite) {
 		if write.pending != pending {
 			return // an earlier write has failed
 		}
-		tail := &p.host.disk.tail
-		tail.hasSecondRecord = false
 		pending.Run()
-		if write.hasCopy = tail.hasSecondRecord; write.hasCopy && write != p.writer.queue[0] {
-			p.host.world.count("copy ended before an earlier write")
-		}
 		if write.hasRun = true; write != p.writer.queue[0] {
 			p.host.world.count("write ended before an earlier one")
 		}
@@ -75,7 +68,7 @@ func (p *process) beginOverlappedWrite(write *queuedWrite) {
 
 func (p *process) finishOverlappedWrites() {
 	for len(p.writer.queue) > 0 && p.writer.queue[0].pending != nil && p.writer.queue[0].hasRun {
-		p.host.disk.tail.hasFrame, p.host.disk.tail.hasSecondRecord = true, p.writer.queue[0].hasCopy
+		p.host.disk.tail.hasFrame, p.host.disk.tail.hasSecondRecord = true, false
 		err := p.storage.Log.FinishWrite(func() {})
 		for _, write := range p.writer.queue {
 			if err != nil {

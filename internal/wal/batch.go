@@ -49,11 +49,6 @@ func (b *Batch) OmitSeal() bool {
 // of a copy. That halves the bytes, and damage to the batch is reported instead of repaired.
 func (b *Batch) OmitCopy() { b.omitsCopy = !b.needsSeal }
 
-// CanOverlap follows the other methods, and reports whether the batch may be passed to Log.BeginWrite.
-func (b *Batch) CanOverlap() bool {
-	return b.isUnsealed || !b.needsSeal && !b.isSealOnly && !b.omitsCopy
-}
-
 // RequireCopy makes Write copy the batch whatever its size, unless the volume refuses that. The batch must not use staged data.
 func (b *Batch) RequireCopy() { b.needsSeal, b.requiresCopy = true, true }
 

@@ -29,28 +29,15 @@ type frameHeader struct {
 	paddingBytes      uint32
 	precedingChecksum uint32 // bodyChecksum of the preceding frame
 	bodyChecksum      uint32 // continues precedingChecksum
-	overlapCount      uint8  // encoded in the high bits of paddingBytes, as is hasOverlappingCopy
-	// hasOverlappingCopy says that the frame's copy overlaps those predecessors too, each of which has a copy of its own.
-	hasOverlappingCopy bool
+	overlapCount      uint8  // encoded in the high bits of paddingBytes
 }
 
-const (
-	// overlapShift is the position of overlapCount in the encoding of paddingBytes, and so limits Options.BlockBytes.
-	overlapShift       = 28
-	overlappingCopyBit = 1 << 31
-)
+// overlapShift is the position of overlapCount in the encoding of paddingBytes, and so limits Options.BlockBytes.
+const overlapShift = 28
 
 // getDurableFrame returns the number of the last frame that was durable when the write of h began.
 func (h *frameHeader) getDurableFrame() uint64 {
 	return h.number - min(1+uint64(h.overlapCount), h.number)
-}
-
-// getFrameProvedByCopy is getDurableFrame for the write of the copy of h.
-func (h *frameHeader) getFrameProvedByCopy() uint64 {
-	if h.hasOverlappingCopy {
-		return h.getDurableFrame()
-	}
-	return h.number - 1
 }
 
 func (h *frameHeader) countFrameBytes() int64 {
@@ -68,11 +55,9 @@ func (h *frameHeader) encodeInto(frame []byte, fileNumber uint64, offset int64) 
 	for _, value := range [...]uint64{h.logID, h.segmentNumber, h.number, h.oldestFrame, h.sequence} {
 		header = wire.AppendFixed64(header, value)
 	}
-	padding := h.paddingBytes | uint32(h.overlapCount)<<overlapShift
-	if h.hasOverlappingCopy {
-		padding |= overlappingCopyBit
-	}
-	for _, value := range [...]uint32{h.acknowledgedLoss, h.bodyBytes, padding, h.precedingChecksum, h.bodyChecksum} {
+	for _, value := range [...]uint32{
+		h.acknowledgedLoss, h.bodyBytes, h.paddingBytes | uint32(h.overlapCount)<<overlapShift, h.precedingChecksum, h.bodyChecksum,
+	} {
 		header = binary.LittleEndian.AppendUint32(header, value)
 	}
 	binary.LittleEndian.PutUint32(frame[len(header):], computeHeaderChecksum(frame, fileNumber, offset))
@@ -85,9 +70,7 @@ func decodeFrameHeader(data []byte, fileNumber uint64, offset int64) (header fra
 		sequence: d.ReadFixed64(), acknowledgedLoss: d.ReadFixed32(), bodyBytes: d.ReadFixed32(),
 		paddingBytes: d.ReadFixed32(), precedingChecksum: d.ReadFixed32(), bodyChecksum: d.ReadFixed32(),
 	}
-	padding := header.paddingBytes &^ overlappingCopyBit
-	header.hasOverlappingCopy = padding != header.paddingBytes
-	header.overlapCount, header.paddingBytes = uint8(padding>>overlapShift), padding%(1<<overlapShift)
+	header.overlapCount, header.paddingBytes = uint8(header.paddingBytes>>overlapShift), header.paddingBytes%(1<<overlapShift)
 	checksum := d.ReadFixed32()
 	return header, d.Err() == nil && header.number > 0 && checksum == computeHeaderChecksum(data, fileNumber, offset)
 }
@@ -103,7 +86,7 @@ type frame struct {
 type frameScanner struct {
 	logID uint64
 	// The highest numbers in any valid header so far, including headers of frames whose body is not valid.
-	maxFrameNumber, maxDurableFrame, maxFrameProvedByCopy, maxSegmentNumber uint64
+	maxFrameNumber, maxDurableFrame, maxSegmentNumber uint64
 
 	file         *segmentFile
 	offset       int64
@@ -149,7 +132,6 @@ func (s *frameScanner) findHeader() (frameHeader, error) {
 			if header, valid := decodeFrameHeader(data, s.file.number, s.offset); valid {
 				s.maxFrameNumber = max(s.maxFrameNumber, header.number)
 				s.maxDurableFrame = max(s.maxDurableFrame, header.getDurableFrame())
-				s.maxFrameProvedByCopy = max(s.maxFrameProvedByCopy, header.getFrameProvedByCopy())
 				s.maxSegmentNumber = max(s.maxSegmentNumber, header.segmentNumber)
 				return header, nil
 			}

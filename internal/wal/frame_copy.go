@@ -31,16 +31,12 @@ func (m *metadata) getCopySeed() uint32 { return cmp.Or(m.copySeed, m.computeSea
 // byteRange is the part of a file from start up to end. The zero value is empty.
 type byteRange struct{ start, end int64 }
 
-// selectDisjointRange returns the first range of byteCount bytes that intersects none of used, which it sorts.
-func selectDisjointRange(byteCount int64, used ...byteRange) byteRange {
-	slices.SortFunc(used, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
-	var start int64
-	for _, r := range used {
-		if start+byteCount > r.start {
-			start = max(start, r.end)
-		}
+// selectDisjointRange returns byteCount bytes at offset zero if those end before r, and otherwise directly after r.
+func (r byteRange) selectDisjointRange(byteCount int64) byteRange {
+	if byteCount > r.start {
+		return byteRange{r.end, r.end + byteCount}
 	}
-	return byteRange{start, start + byteCount}
+	return byteRange{0, byteCount}
 }
 
 // copyWriter is the state of the file of copies. writeMutex guards it.
@@ -49,9 +45,7 @@ type copyWriter struct {
 	seed      uint32
 	fileBytes int64
 	lastCopy  byteRange // of the last sealed frame; empty if a durable seal or the progress marker covers that
-	// overlappedCopies are those of the frames that lastCopy has overlapped, and so does not prove durable. The newest is first.
-	overlappedCopies [MaxWritesInFlight - 1]byteRange
-	buffer           []byte
+	buffer    []byte
 	// isRequired is Batch.requiresCopy of the batch that is being written.
 	isRequired bool
 	// predecessor, unless its number is zero, is an unsealed frame that starts buffer, and joins the next copy.
@@ -102,7 +96,7 @@ func (l *Log) copyRestoredFrames(r *recovery, nextSeed uint32) {
 	for _, restored := range r.rewrittenFrames {
 		copyBytes += 2 * restored.countFrameBytes()
 	}
-	target, data := selectDisjointRange(copyBytes, oldCopies), make([]byte, copyBytes)
+	target, data := oldCopies.selectDisjointRange(copyBytes), make([]byte, copyBytes)
 	offset := target.start
 	for _, seed := range []uint32{l.metadata.getCopySeed(), nextSeed} {
 		for _, restored := range r.rewrittenFrames {
@@ -134,7 +128,6 @@ func (l *Log) openCopyFile() {
 func (l *Log) replaceCopyFile() {
 	c, d := &l.copies, l.directory
 	_ = c.closeFile() // each write has reported its error
-	l.overlap.closeSpareWrites()
 	err := d.removeIfPresent(copyFileName)
 	if err == nil {
 		_, err = d.createFile(copyFileName, func(vfs.File, vfs.FileInfo) error { return nil })
@@ -182,50 +175,14 @@ func (l *Log) retainPredecessor() {
 	}
 }
 
-// recordCopy notes that the frame with header is sealed: by the copy in copied, or by a synced seal if that is empty.
-func (c *copyWriter) recordCopy(header *frameHeader, copied byteRange) {
-	copy(c.overlappedCopies[1:], c.overlappedCopies[:])
-	c.overlappedCopies[0], c.lastCopy = c.lastCopy, copied
-	if clear(c.overlappedCopies[header.number-1-header.getFrameProvedByCopy():]); copied.end == 0 {
-		clear(c.overlappedCopies[:])
-	}
-}
-
-// selectCopyRange returns room for a copy of byteCount bytes, and the end of the last copy that must not be overwritten.
-func (l *Log) selectCopyRange(byteCount int64) (target byteRange, usedEnd int64) {
-	used := append(make([]byteRange, 0, 2*MaxWritesInFlight), l.copies.lastCopy)
-	used = append(used, l.copies.overlappedCopies[:]...)
-	for _, p := range l.overlap.pending {
-		used = append(used, p.copyRange)
-	}
-	for _, r := range used {
-		usedEnd = max(usedEnd, r.end)
-	}
-	return selectDisjointRange(byteCount, used...), usedEnd
-}
-
-// getMaxCopyBytes requires the mutex to be free.
-func (l *Log) getMaxCopyBytes() int64 { return min(maxCopyBytes, l.getMaxFileBytes()/4) }
-
-// buildCopyResult describes a write to target that has returned err. It may run concurrently with every other method.
-func (c *copyWriter) buildCopyResult(target byteRange, frameStart int64, err error) copyResult {
-	if reserve.IsVolumeFull(err) || errors.Is(err, syscall.EMFILE) { // the seal needs neither space nor a descriptor
-		return copyResult{}
-	}
-	if err != nil {
-		c.needsNewFile.Store(true)
-	}
-	return copyResult{byteRange: target, frameStart: frameStart, err: err}
-}
-
-// copyFrame makes a copy of l.frameBuffer durable, without overwriting those that seal the earlier frames. Unless writes overlap, the
-// file stays below three times the largest copy. It shrinks when the log is quiet or space is scarce.
+// copyFrame makes a copy of l.frameBuffer durable, without overwriting that of the last sealed frame. The file stays below
+// three times the largest copy, and shrinks when the log is quiet or space is scarce.
 func (l *Log) copyFrame(header *frameHeader) copyResult {
 	c, frameBytes := &l.copies, header.countFrameBytes()
 	if c.lastCopy.end == 0 && c.needsNewFile.Swap(false) {
 		l.replaceCopyFile()
 	}
-	limitBytes := l.getMaxCopyBytes()
+	limitBytes := min(maxCopyBytes, l.getMaxFileBytes()/4)
 	if c.handle == nil || c.needsNewFile.Load() || l.deferMetadata || frameBytes > limitBytes && !c.isRequired {
 		return copyResult{}
 	}
@@ -233,7 +190,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 	if c.predecessor.number != 0 && c.predecessor.countFrameBytes()+frameBytes <= limitBytes {
 		precedingBytes = c.predecessor.countFrameBytes()
 	}
-	target, usedEnd := l.selectCopyRange(precedingBytes + frameBytes)
+	target := c.lastCopy.selectDisjointRange(precedingBytes + frameBytes)
 	l.mutex.Lock()
 	isQuiet, isScarce := l.reclamation.isQuiet, l.reclamation.volume.IsScarce
 	l.mutex.Unlock()
@@ -242,7 +199,7 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 		return copyResult{}
 	}
 	var err error
-	if (isQuiet || isScarce) && c.fileBytes > keptBytes && max(target.end, usedEnd) <= keptBytes {
+	if (isQuiet || isScarce) && c.fileBytes > keptBytes && max(target.end, c.lastCopy.end) <= keptBytes {
 		c.fileBytes, c.buffer, err = keptBytes, slices.Clone(c.buffer[:precedingBytes]), c.handle.truncateAndSync(keptBytes)
 	}
 	if err == nil {
@@ -253,7 +210,13 @@ func (l *Log) copyFrame(header *frameHeader) copyResult {
 		header.encodeInto(c.buffer[precedingBytes:], uint64(c.seed), target.start+precedingBytes)
 		err = c.handle.writeAndSync(c.buffer, target.start)
 	}
-	return c.buildCopyResult(target, target.start+precedingBytes, err)
+	if reserve.IsVolumeFull(err) || errors.Is(err, syscall.EMFILE) { // the seal needs neither space nor a descriptor
+		return copyResult{}
+	}
+	if err != nil {
+		c.needsNewFile.Store(true)
+	}
+	return copyResult{byteRange: target, frameStart: target.start + precedingBytes, err: err}
 }
 
 // canReplace reports whether h is the successor of last, or a later write under the same frame number.
@@ -274,9 +237,8 @@ func (f *frame) hasValidRecords() bool {
 	return len(body) == 0
 }
 
-// readCopies returns the valid copies, and the last frame that the header of any copy proves durable. An unreadable copy counts as an
-// invalid one.
-func (r *recovery) readCopies() (copies []frame, provedFrame uint64, err error) {
+// readCopies returns the valid copies, and the highest frame number of any copy. An unreadable copy counts as an invalid one.
+func (r *recovery) readCopies() (copies []frame, maxFrameNumber uint64, err error) {
 	path, handles := r.directory.joinPath(copyFileName), &handleCache{openFile: r.directory.fs.OpenReadOnly}
 	info, err := r.directory.fs.Stat(path)
 	r.copyFile = &segmentFile{
@@ -297,7 +259,7 @@ func (r *recovery) readCopies() (copies []frame, provedFrame uint64, err error) 
 	if vfs.IsDataLoss(err) {
 		err = nil
 	}
-	return copies, scanner.maxFrameProvedByCopy, err
+	return copies, scanner.maxFrameNumber, err
 }
 
 // selectCopyChain returns the consecutive copies that can replace last as the end of the log, each the latest write of its frame.
@@ -322,9 +284,9 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 	if len(r.listing.markers) != 1 { // as in readSealedFrame
 		return nil
 	}
-	copies, provedFrame, err := r.readCopies()
-	if r.copies = copies; provedFrame > sealed.frameNumber {
-		*sealed = progressMarker{frameNumber: provedFrame}
+	copies, maxFrameNumber, err := r.readCopies()
+	if r.copies = copies; maxFrameNumber > sealed.frameNumber+1 {
+		*sealed = progressMarker{frameNumber: maxFrameNumber - 1}
 	}
 	// The frames after a failed write may be valid, although its retry has superseded them.
 	for _, tail := range slices.Backward(r.tailFrames) {
@@ -333,22 +295,17 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 		}
 	}
 	chain := selectCopyChain(copies, last)
-	end := last.getMarker()
-	if len(chain) > 0 {
-		end = chain[len(chain)-1].getMarker()
-	}
-	// A copy from a later segment that continues nothing follows a retry that was durable.
-	isRetry := func(c frame) bool {
-		return c.segmentNumber > end.segmentNumber && c.getFrameProvedByCopy() <= end.frameNumber
-	}
-	if r.detectedLoss == wire.LossNone && slices.ContainsFunc(copies, isRetry) {
-		r.reportLoss(wire.LossDamaged, "only superseded writes up to frame %d are valid", end.frameNumber)
-	}
 	if err != nil || len(chain) == 0 {
+		// A copy from a later segment that continues nothing follows a retry that was durable.
+		isRetry := func(c frame) bool { return c.segmentNumber > last.segmentNumber && c.number <= last.number+1 }
+		if r.detectedLoss == wire.LossNone && slices.ContainsFunc(copies, isRetry) {
+			r.reportLoss(wire.LossDamaged, "only superseded writes up to frame %d are valid", last.number)
+		}
 		return err
 	}
-	if end.frameNumber <= provedFrame { // its successor may have been acknowledged too
-		r.reportLoss(wire.LossDamaged, "frame %d and its copy are invalid, and so is its predecessor", provedFrame+1)
+	end := chain[len(chain)-1].getMarker()
+	if end.frameNumber < maxFrameNumber { // that frame may have been acknowledged too
+		r.reportLoss(wire.LossDamaged, "frame %d and its copy are invalid, and so is its predecessor", maxFrameNumber)
 	}
 	// Copies of a superseded write are no part of the log.
 	if durable := selectLaterMarker(*sealed, r.listing.getOldestMarker()); end.frameNumber < durable.frameNumber || !end.isBefore(durable) {
@@ -360,12 +317,9 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 	return nil
 }
 
-// hasCopiesOfTail reports whether the next recovery could restore r.tailFrames. A detected loss invalidates the copies.
-func (r *recovery) hasCopiesOfTail() bool {
-	lacksCopy := func(tail frame) bool {
-		return !slices.ContainsFunc(r.copies, func(c frame) bool { return c.frameHeader == tail.frameHeader })
-	}
-	return r.detectedLoss == wire.LossNone && len(r.tailFrames) > 0 && !slices.ContainsFunc(r.tailFrames, lacksCopy)
+// hasCopyOfLastFrame reports whether the next recovery could restore r.lastFrame. A detected loss invalidates the copies.
+func (r *recovery) hasCopyOfLastFrame() bool {
+	return r.detectedLoss == wire.LossNone && slices.ContainsFunc(r.copies, func(c frame) bool { return c.frameHeader == r.lastFrame.frameHeader })
 }
 
 // adoptCopyFile makes the copies durable and preserves their seed, or removes them if recovery ignores them.

@@ -445,7 +445,8 @@ func TestLastFramesAreRestoredAlthoughTheyRetireTheSegmentOfTheFirst(t *testing.
 	log.writeOffset = 0
 	require.NoError(t, writeBusyEntry(log, 1))
 	frames = append(frames, locateLastFrame(log))
-	log.copies.overlappedCopies[0] = firstCopy // so that it is not overwritten
+	// The next copy must overwrite neither of the two.
+	log.copies.lastCopy = byteRange{0, max(firstCopy.end, log.copies.lastCopy.end)}
 	require.NoError(t, writeBusyEntry(log, 2))
 	if log.lastFrame.oldestFrame != log.lastFrame.number-1 {
 		t.Fatalf("oldestFrame is %d in frame %d, expected its predecessor", log.lastFrame.oldestFrame, log.lastFrame.number)

@@ -207,7 +207,10 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		return err
 	}
 	l.index = index{segments: r.index.segments, hostState: r.index.hostState, peers: r.index.peers}
-	lastFrames := slices.Concat(r.tailFrames, r.copiedFrames)
+	lastFrames := r.copiedFrames
+	if len(lastFrames) == 0 {
+		lastFrames = r.tailFrames
+	}
 	if len(lastFrames) == 0 {
 		lastFrames = []frame{{}}
 	}
@@ -221,16 +224,13 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 		reusableFiles, otherFiles = append(reusableFiles, otherFiles...), nil
 	}
 	l.spares = reusableFiles
-	if len(r.copiedFrames) == 0 && (r.isLastFrameDurable || r.canOverwriteTail()) && l.lacksSpaceToCopy(lastFrames) {
+	if len(r.copiedFrames) == 0 && (r.isLastFrameDurable || r.canOverwriteLastFrame()) && l.lacksSpaceToCopy(lastFrames) {
 		l.spares = append(otherFiles, l.spares...)
 		l.index.installGroups(r.groups, func(stored location) location { return stored })
 		if l.lastFrame = r.lastFrame.frameHeader; r.isLastFrameDurable {
 			return nil
 		}
-		for i := 0; i < len(lastFrames) && err == nil; i++ {
-			err = l.rewriteInPlace(&lastFrames[i])
-		}
-		return err
+		return l.rewriteInPlace(&lastFrames[len(lastFrames)-1])
 	}
 
 	writeLastFrames := func() (err error) {
@@ -248,8 +248,10 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 	l.spares = append(otherFiles, l.spares...)
 	l.index.installGroups(r.groups, func(stored location) location {
 		for i := len(lastFrames) - 1; i >= 0; i-- {
-			laterCount := uint16(len(lastFrames) - 1 - i)
-			ordinal := originalOrdinal - min(laterCount, uint16(len(r.copiedFrames))) // each copied frame has its own segment
+			laterCount, ordinal := uint16(len(lastFrames)-1-i), originalOrdinal
+			if len(r.copiedFrames) > 0 { // each has its own segment
+				ordinal -= laterCount
+			}
 			if stored.ordinal == ordinal && int64(stored.offset) > lastFrames[i].offset {
 				stored.ordinal = l.index.getNewestOrdinal() - laterCount
 				stored.offset -= uint32(lastFrames[i].offset)
@@ -265,7 +267,7 @@ func (l *Log) resumeLog(r *recovery) (err error) {
 func (l *Log) rewriteFrames(frames []frame) (rewritten []frame, err error) {
 	for i, original := range frames {
 		header := original.frameHeader
-		if header.overlapCount, header.hasOverlappingCopy = 0, false; header.number == 0 {
+		if header.overlapCount = 0; header.number == 0 {
 			header = frameHeader{number: 1, oldestFrame: 1}
 		} else if i > 0 {
 			header.precedingChecksum = l.lastFrame.bodyChecksum
@@ -296,10 +298,10 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 	return neededBytes > minSegmentBytes || err == nil && space.FreeBytes+reserveBytes < 2*(neededBytes+l.blockBytes)
 }
 
-// canOverwriteTail reports whether a power loss may garble r.tailFrames, which neither the seal nor the marker names.
+// canOverwriteLastFrame reports whether a power loss may garble the last frame, which neither the seal nor the marker names.
 // Above maxUnsealedBytes, such a frame either has a copy or was never acknowledged.
-func (r *recovery) canOverwriteTail() bool {
-	return r.hasCopiesOfTail() || r.lastFrame.countFrameBytes() > maxUnsealedBytes
+func (r *recovery) canOverwriteLastFrame() bool {
+	return r.hasCopyOfLastFrame() || r.lastFrame.countFrameBytes() > maxUnsealedBytes
 }
 
 // rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.

@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// A frame may be written while its predecessors are, so that an entry waits for one sync and not also for the rest of
-// another. Its header counts those predecessors, and recovery drops the frame if one of them is torn. Only frames that
-// continue the newest segment and change nothing else overlap. See journal/overlapping-writes.md.
-//
-// Neither a frame nor its copy proves an overlapped one durable. So a sealed frame overlaps only sealed ones, whose copies stay as
-// long as its own, and its copy repeats theirs. Damage to two writes then loses no frame but the last. See journal/overlapping-copies.md.
+// An unsealed frame may be written while its predecessors are, so that an entry waits for one sync and not also for the
+// rest of another. Its header counts those predecessors, and recovery drops the frame if one of them is torn. Only frames
+// that continue the newest segment and change nothing else overlap. See journal/overlapping-writes.md.
 
 // MaxWritesInFlight is the limit of unfinished results of BeginWrite.
 const MaxWritesInFlight = 3
@@ -27,10 +23,7 @@ type PendingWrite struct {
 	buffer  []byte
 	// handle is not shared with another write. The kernel reports a failed writeback only once to each descriptor, so
 	// the write that it concerns might succeed.
-	handle, copyHandle *cachedHandle
-	// copyRange is empty if the frame is unsealed.
-	copyRange  byteRange
-	copyBuffer []byte
+	handle     *cachedHandle
 	batchBytes int
 	err        error
 }
@@ -46,15 +39,15 @@ var errNotRun = errors.New("the write has not run")
 // SupportsOverlap reports whether the filesystem allows BeginWrite.
 func (l *Log) SupportsOverlap() bool { return vfs.SupportsConcurrentSyncs(l.directory.fs) }
 
-// BeginWrite encodes a batch that follows all pending writes. It returns nil if the batch needs Write,
-// which may be called only while no write is pending.
+// BeginWrite encodes a batch for which OmitSeal has succeeded, and which follows all pending writes. It returns nil if the batch
+// needs Write, which may be called only while no write is pending.
 func (l *Log) BeginWrite(batch *Batch) *PendingWrite {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	isAllowed := l.canOverlap(batch)
 	previous, offset, file := l.lastFrame, l.writeOffset, l.getNewestFile()
-	fileBytes, isScarce := file.size, l.reclamation.volume.IsScarce
+	fileBytes := file.size
 	l.schedule.isMarkerRequested = l.schedule.isMarkerRequested || batch.requestsMarker
 	l.mutex.Unlock()
 	o := &l.overlap
@@ -67,52 +60,27 @@ func (l *Log) BeginWrite(batch *Batch) *PendingWrite {
 	if !isAllowed || offset+int64(frameBytes) > fileBytes || l.requiresSeal(int64(frameBytes)) {
 		return nil
 	}
-	var copyRange byteRange
-	if !batch.isUnsealed {
-		copyBytes := int64(frameBytes)
-		for _, earlier := range o.pending {
-			copyBytes += int64(len(earlier.buffer))
-		}
-		if isScarce || !l.canOverlapCopy(copyBytes) {
-			return nil
-		}
-		copyRange, _ = l.selectCopyRange(copyBytes)
-		l.copies.fileBytes = max(l.copies.fileBytes, copyRange.end)
-	}
 	p := l.takePendingWrite(file)
 	p.buffer = append(reserveBytes(resetBuffer(p.buffer), frameBytes)[:frameHeaderBytes], batch.records...)
 	p.buffer = append(p.buffer, make([]byte, frameBytes-unpaddedBytes)...)
 	header := frameHeader{
 		number: previous.number + 1, oldestFrame: previous.oldestFrame, sequence: max(previous.sequence, batch.sequence),
 		precedingChecksum: previous.bodyChecksum, acknowledgedLoss: previous.acknowledgedLoss, overlapCount: uint8(len(o.pending)),
-		hasOverlappingCopy: !batch.isUnsealed && len(o.pending) > 0,
 	}
 	body := p.buffer[frameHeaderBytes:unpaddedBytes]
 	sealRecords(body, l.lastSegmentNumber)
 	l.completeHeader(&header, frameBytes-unpaddedBytes, body)
 	header.encodeInto(p.buffer, file.number, offset)
 	p.written = writtenFrame{frame: frame{frameHeader: header, offset: offset, body: body}, file: file}
-	p.copyRange, p.batchBytes, p.err = copyRange, len(batch.records), errNotRun
+	p.batchBytes, p.err = len(batch.records), errNotRun
 	o.pending = append(o.pending, p)
-	if !p.isUnsealed() {
-		p.encodeCopies(o.pending)
-	}
 	return p
-}
-
-func (p *PendingWrite) encodeCopies(writes []*PendingWrite) {
-	p.copyBuffer = resetBuffer(p.copyBuffer)
-	for _, write := range writes {
-		start := len(p.copyBuffer)
-		p.copyBuffer = append(reserveBytes(p.copyBuffer, len(write.buffer)), write.buffer...)
-		write.written.encodeInto(p.copyBuffer[start:], uint64(p.log.copies.seed), p.copyRange.start+int64(start))
-	}
 }
 
 // canOverlap reports whether a frame for batch would hold nothing else. The caller holds writeMutex and the mutex.
 func (l *Log) canOverlap(batch *Batch) bool {
 	segments := l.index.segments
-	isPlain := batch.CanOverlap() && batch.piece.data == nil && batch.attachment.data == nil && l.staging.data == nil
+	isPlain := batch.isUnsealed && batch.piece.data == nil && batch.attachment.data == nil && l.staging.data == nil
 	isHealthy := !l.closed && l.indexErr == nil && l.directoryErr == nil && l.seals.file != nil && !l.seals.isUnlinked.Load()
 	isMaintenanceDue := len(l.relocation.piece) > 0 || len(segments) > 1 && segments[0].liveBytes == 0 ||
 		l.isInPass(segments[len(segments)-1]) && len(l.spares) > 0
@@ -120,23 +88,10 @@ func (l *Log) canOverlap(batch *Batch) bool {
 	return isPlain && isHealthy && !isMaintenanceDue && l.allowsFields && l.writeOffset > 0 && len(l.overlap.pending) < MaxWritesInFlight
 }
 
-// canOverlapCopy reports whether the next frame can have a copy of copyBytes, and follows a sealed one. Write copies an unsealed predecessor too.
-func (l *Log) canOverlapCopy(copyBytes int64) bool {
-	followsUnsealed := l.seals.isLastFrameUnsealed
-	if count := len(l.overlap.pending); count > 0 {
-		followsUnsealed = l.overlap.pending[count-1].isUnsealed()
-	}
-	return !followsUnsealed && l.copies.handle != nil && !l.copies.needsNewFile.Load() && copyBytes <= l.getMaxCopyBytes()
-}
-
-func (p *PendingWrite) isUnsealed() bool { return p.copyRange.end == 0 }
-
-func (l *Log) takePendingWrite(file *segmentFile) (p *PendingWrite) {
-	o := &l.overlap
+func (l *Log) takePendingWrite(file *segmentFile) *PendingWrite {
+	o, p := &l.overlap, &PendingWrite{log: l}
 	if count := len(o.spare); count > 0 {
 		p, o.spare = o.spare[count-1], o.spare[:count-1]
-	} else {
-		p = &PendingWrite{log: l, copyHandle: l.handles.newHandle(l.directory.joinPath(copyFileName))}
 	}
 	if p.written.file != file {
 		p.closeHandle()
@@ -151,24 +106,8 @@ func (p *PendingWrite) closeHandle() {
 	}
 }
 
-// Run writes and syncs the frame, and its copy. It may run concurrently with every other method, and with other writes.
-func (p *PendingWrite) Run() {
-	if p.isUnsealed() {
-		p.writeFrame()
-		return
-	}
-	p.log.runConcurrently(p.writeFrame, p.writeCopy)
-	if reserve.IsVolumeFull(p.err) && p.written.copied.end > 0 {
-		p.log.invalidateCopies(p.copyHandle, p.copyRange)
-	}
-}
-
-func (p *PendingWrite) writeFrame() { p.err = p.log.writeBlocks(p.handle, p.buffer, p.written.offset) }
-
-func (p *PendingWrite) writeCopy() {
-	c, offset := &p.log.copies, p.copyRange.start
-	p.written.copied = c.buildCopyResult(p.copyRange, offset, p.copyHandle.writeAndSync(p.copyBuffer, offset))
-}
+// Run writes and syncs the frame. It may run concurrently with every other method, and with other writes.
+func (p *PendingWrite) Run() { p.err = p.log.writeBlocks(p.handle, p.buffer, p.written.offset) }
 
 // FinishWrite completes the oldest pending write, whose Run has returned, as WriteAndNotify does. After an error without
 // a call of notify, no write is pending any more: once their Run has returned, the caller passes all their batches to Write.
@@ -179,7 +118,7 @@ func (l *Log) FinishWrite(notify func()) error {
 	p := o.pending[0]
 	err := cmp.Or(l.indexErr, p.err)
 	if err == nil {
-		err = l.sealFrame(&p.written, p.isUnsealed())
+		err = l.sealFrame(&p.written, true)
 	}
 	if err != nil {
 		// The later frames may be on the disk. The retry starts a segment, which supersedes them.
@@ -197,7 +136,6 @@ func (l *Log) FinishWrite(notify func()) error {
 func (o *overlap) closeSpareWrites() {
 	for _, p := range o.spare {
 		p.closeHandle()
-		_ = p.copyHandle.Close() // each write has reported its error
 	}
 	o.spare = nil
 }

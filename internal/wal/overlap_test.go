@@ -1,7 +1,7 @@
 package wal
 
 import (
-	"cmp"
+	"bytes"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -17,25 +17,15 @@ type overlapTest struct {
 	random *rand.Rand
 	memory *vfs.Memory
 	log    *Log
-	// segmentBytes, unless zero, replaces that of newTestOptions.
-	segmentBytes int
 	// failureRate is the probability that a sync fails, which leaves its data in the page cache.
 	failureRate float64
 	// The entries up to finishedIndex are acknowledged. unrun holds the pending writes, with nil for those that have run.
 	finishedIndex uint64
 	unrun         []*PendingWrite
-	// sealsBatches gives the next batches a copy. sealedIndex is the last entry that was acknowledged as sealed.
-	sealsBatches   bool
-	sealedIndex    uint64
-	finishedFrames []storedFrame
 }
 
 func newOverlapTest(t *testing.T, seed uint64) *overlapTest {
-	return newOverlapTestWithSegments(t, seed, 0)
-}
-
-func newOverlapTestWithSegments(t *testing.T, seed uint64, segmentBytes int) *overlapTest {
-	o := &overlapTest{T: t, random: newRandom(seed), memory: newTestMemory(), segmentBytes: segmentBytes}
+	o := &overlapTest{T: t, random: newRandom(seed), memory: newTestMemory()}
 	o.reopenLog()
 	var batch Batch
 	batch.PutHostState(wire.HostState{IsProtocol6Finalized: true})
@@ -54,9 +44,7 @@ func (o *overlapTest) reopenLog() {
 		return nil
 	})
 	var host wire.StoredHost
-	options := newTestOptions(filesystem, o.random)
-	options.SegmentBytes = cmp.Or(o.segmentBytes, options.SegmentBytes)
-	o.log, host = openTestLog(o.T, options)
+	o.log, host = openTestLog(o.T, newTestOptions(filesystem, o.random))
 	var lastIndex uint64
 	if len(host.Groups) > 0 {
 		lastIndex = host.Groups[0].LastIndex
@@ -70,16 +58,7 @@ func (o *overlapTest) reopenLog() {
 }
 
 func (o *overlapTest) buildNextBatch() *Batch {
-	batch := buildUnsealedBatch(o.T, o.finishedIndex+uint64(len(o.unrun))+1)
-	batch.isUnsealed = !o.sealsBatches
-	return batch
-}
-
-func (o *overlapTest) recordFinishedWrite(isUnsealed bool) {
-	o.finishedFrames = append(o.finishedFrames, locateLastFrame(o.log))
-	if o.finishedIndex++; !isUnsealed {
-		o.sealedIndex = o.finishedIndex
-	}
+	return buildUnsealedBatch(o.T, o.finishedIndex+uint64(len(o.unrun))+1)
 }
 
 // beginWrite writes the next batch alone if it cannot overlap and nothing is pending.
@@ -87,7 +66,7 @@ func (o *overlapTest) beginWrite() {
 	if pending := o.log.BeginWrite(o.buildNextBatch()); pending != nil {
 		o.unrun = append(o.unrun, pending)
 	} else if len(o.unrun) == 0 && o.log.Write(o.buildNextBatch()) == nil {
-		o.recordFinishedWrite(!o.sealsBatches)
+		o.finishedIndex++
 	}
 }
 
@@ -100,9 +79,8 @@ func (o *overlapTest) runWrite(index int) {
 
 func (o *overlapTest) finishWrite() {
 	o.runWrite(0)
-	if isUnsealed := o.log.overlap.pending[0].isUnsealed(); o.log.FinishWrite(func() {}) == nil {
-		o.recordFinishedWrite(isUnsealed)
-		o.unrun = o.unrun[1:]
+	if o.log.FinishWrite(func() {}) == nil {
+		o.finishedIndex, o.unrun = o.finishedIndex+1, o.unrun[1:]
 	} else {
 		o.unrun = nil
 	}
@@ -201,4 +179,32 @@ func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
 			t.Fatalf("after %d unsealed frames, Loss is %d and the groups are %+v", unsealedCount, host.Loss, host.Groups)
 		}
 	}
+}
+
+// If sealed frames overlapped, neither the second one nor its copy would prove the first durable. See journal/overlapping-copies.md.
+func TestDamageToASealedFrameAndAllItsCopiesIsReportedBeforeAnIntactOne(t *testing.T) {
+	o, command := newOverlapTest(t, 1), []byte("the damaged command")
+	var pending []*PendingWrite
+	for i, data := range [][]byte{command, []byte("the intact command")} {
+		var batch Batch
+		batch.AppendEntries(busyGroupID, []wire.Entry{{Index: uint64(i + 1), Term: 1, Kind: wire.EntryCommand, Data: data}}, 0)
+		if write := o.log.BeginWrite(&batch); write != nil {
+			pending = append(pending, write)
+		} else {
+			require.NoError(t, o.log.Write(&batch))
+		}
+	}
+	for _, write := range pending {
+		write.Run()
+		require.NoError(t, o.log.FinishWrite(func() {}))
+	}
+	o.memory.Crash(nil)
+	for path, content := range readFiles(t, o.memory, testDirectory) {
+		for offset := range content {
+			if bytes.HasPrefix(content[offset:], command) {
+				require.NoError(t, o.memory.FlipBit(path, int64(offset)*8))
+			}
+		}
+	}
+	requireLoss(t, newTestOptions(o.memory, o.random), wire.LossDamaged)
 }

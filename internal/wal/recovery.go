@@ -26,8 +26,7 @@ type recovery struct {
 	// rewrittenFrames are the writes with which Open has replaced copiedFrames or tailFrames.
 	rewrittenFrames []frame
 
-	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped. With copiedFrames, it
-	// holds only the frames before those that nothing proves durable.
+	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame
 	// endFrame, unless it is zero, is the last frame of the newest segment before a torn one.
 	endFrame uint64
@@ -119,9 +118,6 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	durableFrame := max(r.scanner.maxDurableFrame, sealed.frameNumber)
 	for len(r.tailFrames) > 1 && r.tailFrames[0].number <= durableFrame {
 		r.tailFrames = r.tailFrames[1:]
-	}
-	if len(r.copiedFrames) > 0 {
-		r.tailFrames = slices.DeleteFunc(r.tailFrames, func(f frame) bool { return f.number <= durableFrame || f.number >= r.copiedFrames[0].number })
 	}
 	if r.lastFrame.number < durableFrame {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
@@ -319,13 +315,10 @@ func (r *recovery) findSegmentOf(frameNumber uint64) (position int) {
 }
 
 // findTail sets tailFrames and endFrame, and returns the last frame. A frame after an invalid one that it has overlapped
-// was never acknowledged, unless something proves that one durable, which is then reported as damage, or that one has a copy.
+// was never acknowledged, unless something proves that one durable, which is then reported as damage.
 func (r *recovery) findTail() (last frame, err error) {
 	err = r.visitFrames(len(r.segments)-1, func(next frame) error {
 		if last.number > 0 && next.number > last.number+1 && next.getDurableFrame() <= last.number {
-			if r.endFrame == 0 && next.hasOverlappingCopy {
-				r.gaps = append(r.gaps, frameGap{previous: frame{frameHeader: last.frameHeader, offset: last.offset}, next: next.frameHeader})
-			}
 			r.endFrame = last.number
 			return nil
 		}

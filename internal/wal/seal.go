@@ -182,11 +182,7 @@ func (l *Log) sealFrame(written *writtenFrame, isUnsealed bool) error {
 	}
 	if err == nil {
 		if s.isLastFrameUnsealed = isUnsealed; !isUnsealed {
-			l.copies.recordCopy(&written.frameHeader, written.copied.byteRange)
-			// An overlapping copy does not replace the synced seal of a frame that it has overlapped.
-			if !written.hasOverlappingCopy || written.copied.end == 0 {
-				s.nextSlot ^= 1
-			}
+			l.copies.lastCopy, s.nextSlot = written.copied.byteRange, s.nextSlot^1
 		}
 		return nil
 	}

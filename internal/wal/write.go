@@ -175,15 +175,14 @@ func (l *Log) writeFrame(header frameHeader, omitsCopy bool) (writtenFrame, erro
 		return written, l.writeToSegment(file, l.frameBuffer, offset)
 	}
 	if err = l.writeWithCopy(&written); reserve.IsVolumeFull(err) && written.copied.end > 0 {
-		start := written.copied.frameStart
-		l.invalidateCopies(l.copies.handle, byteRange{start, start + roundUp(frameHeaderBytes, l.blockBytes)})
+		l.invalidateCopy(written.copied.frameStart)
 	}
 	return written, err
 }
 
-// invalidateCopies erases the range with the copies' headers after a frame did not fit. The next start would lack the space to restore it.
-func (l *Log) invalidateCopies(handle *cachedHandle, headers byteRange) {
-	if err := handle.writeAndSync(make([]byte, headers.end-headers.start), headers.start); err != nil {
+// invalidateCopy erases the header of the copy of a frame that did not fit. The next start would lack the space to restore it.
+func (l *Log) invalidateCopy(offset int64) {
+	if err := l.copies.handle.writeAndSync(make([]byte, roundUp(frameHeaderBytes, l.blockBytes)), offset); err != nil {
 		l.copies.needsNewFile.Store(true)
 	}
 }

@@ -35,7 +35,7 @@ func TestFullHostKeepsItsReserveForDeleteGroup(t *testing.T) {
 
 // See journal/bugs/slow-directory-syncs-stop-measurements.md.
 func TestVolumeIsMeasuredDespiteSlowDirectorySyncs(t *testing.T) {
-	const writeDuration, directorySyncDuration, timeout = 20 * time.Millisecond, 250 * time.Millisecond, 3 * time.Second
+	const writeDuration, directorySyncDuration, timeout = 2 * time.Millisecond, 250 * time.Millisecond, 3 * time.Second
 	knownissue.ExpectFailure(t, "has not measured its volume", func(t *testing.T) {
 		runCluster(t, options{}, func(t *testing.T, c *fixture) {
 			c.limitVolumes()
@@ -54,7 +54,7 @@ func TestVolumeIsMeasuredDespiteSlowDirectorySyncs(t *testing.T) {
 			}
 			runLoad := func(duration time.Duration) {
 				for endAt := time.Now().Add(duration); time.Now().Before(endAt); time.Sleep(time.Millisecond) {
-					leader.ProposeAsync(newPayload(3 << 10)) // smaller writes are all sealed, and so request no progress marker
+					leader.ProposeAsync(newPayload(0))
 				}
 			}
 			runLoad(2 * time.Second)

@@ -1,10 +1,8 @@
 package termraft_test
 
 import (
-	"maps"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -20,17 +18,11 @@ func TestOverlappingWritesLoseNoCommittedEntry(t *testing.T) {
 		operation vfs.Operation
 		err       error
 		count     int64
-		// payloadBytes decides whether the writes are small enough to be sealed.
-		payloadBytes int
 	}
 	failures := map[string]failure{
-		"I/O error":            {vfs.OperationSync, syscall.EIO, 1, 100},
-		"space in the reserve": {vfs.OperationSync, syscall.ENOSPC, 2, 100},
-		"withdrawal":           {vfs.OperationWrite, syscall.ENOSPC, 1 << 30, 100},
-	}
-	for name, f := range maps.Clone(failures) {
-		f.payloadBytes = 6 << 10
-		failures[name+", unsealed"] = f
+		"I/O error":            {vfs.OperationSync, syscall.EIO, 1},
+		"space in the reserve": {vfs.OperationSync, syscall.ENOSPC, 2},
+		"withdrawal":           {vfs.OperationWrite, syscall.ENOSPC, 1 << 30},
 	}
 	runCases(t, options{}, failures, func(t *testing.T, c *fixture, f failure) {
 		var failureCount atomic.Int64
@@ -50,7 +42,7 @@ func TestOverlappingWritesLoseNoCommittedEntry(t *testing.T) {
 		l := c.newLoad()
 		runLoad := func(duration time.Duration) {
 			for endAt := time.Now().Add(duration); time.Now().Before(endAt); time.Sleep(500 * time.Microsecond) {
-				l.submit(c.getReplica(hostID(1+rand.IntN(3))).ProposeAsync, newPayload(f.payloadBytes))
+				l.submit(c.getReplica(hostID(1+rand.IntN(3))).ProposeAsync, newPayload(100))
 			}
 		}
 		for round := range 3 {
@@ -75,33 +67,5 @@ func TestOverlappingWritesLoseNoCommittedEntry(t *testing.T) {
 		}
 		expectTrue(t, l.finish(1)[termraft.Committed] > 1000, "too few proposals have committed")
 		expectEqual(t, "identity resets", c.sumStats(func(s termraft.Stats) uint64 { return s.IdentityResets }), 0)
-	})
-}
-
-func TestHostsSealEveryWriteOnlyForConcurrentCalls(t *testing.T) {
-	runCases(t, options{}, map[string]int{"concurrent calls": 20, "lone call": 1}, func(t *testing.T, c *fixture, callerCount int) {
-		leader := c.setLeader(1)
-		for _, id := range c.GetHostIDs() {
-			c.delaySyncs(id, time.Millisecond)
-		}
-		time.Sleep(2 * electionTimeout) // the requests for seals from the formation of the group expire
-		countSyncs := func() (totalCount, unsealedCount uint64) {
-			before := c.GetHost(1).Stats()
-			var callers sync.WaitGroup
-			for range callerCount {
-				callers.Go(func() {
-					for range 100 {
-						_, err := leader.Propose(t.Context(), newPayload(100))
-						expectTrue(t, err == nil, "Propose has failed: %v", err)
-					}
-				})
-			}
-			callers.Wait()
-			after := c.GetHost(1).Stats()
-			return after.Syncs - before.Syncs, after.UnsealedSyncs - before.UnsealedSyncs
-		}
-		countSyncs() // until the host has measured the load
-		totalCount, unsealedCount := countSyncs()
-		expectTrue(t, (unsealedCount < totalCount/4) == (callerCount > 1), "%d of %d writes are unsealed", unsealedCount, totalCount)
 	})
 }
