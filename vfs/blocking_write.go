@@ -11,19 +11,12 @@ import (
 	"unsafe"
 )
 
-// maxBlockingWriteBytes is exceeded by the batches of a host whose cores are saturated. A writer that had given up its
-// processor would there wait for one behind every runnable goroutine. See journal/high-rates.md.
-const maxBlockingWriteBytes = 64 << 10
-
-// WriteAt implements io.WriterAt. For a small write, it tells Go's scheduler that the call blocks.
+// WriteAt implements io.WriterAt. It tells Go's scheduler that the call blocks.
 //
 // An ordinary system call keeps its goroutine's processor until the runtime's monitor has seen it twice, and on a busy host
 // the monitor looks every 10 ms. The log's writes take a third of the time, during which a host with two cores would run
 // on one. See journal/blocking-write.md.
 func (f synchronousOSFile) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
-	if len(data) > maxBlockingWriteBytes {
-		return f.osFile.WriteAt(data, offset)
-	}
 	writeRemainder := func(descriptor int) error {
 		count, errno := writeWithoutProcessor(descriptor, &data[writtenCount], len(data)-writtenCount, offset+int64(writtenCount))
 		switch {

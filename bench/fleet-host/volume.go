@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"math"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,7 +88,7 @@ func (f *volumeFile) Sync() error {
 func (f *volumeFile) SyncData() error {
 	f.fs.delaySync()
 	if release.ReleasesProcessorInTableSyncs {
-		return f.blocks.SyncWithoutProcessor(math.MaxInt64, f.File.SyncData)
+		return f.blocks.SyncWithoutProcessor(f.File.SyncData)
 	}
 	return f.blocks.Sync(f.File.SyncData)
 }

@@ -7,9 +7,6 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// maxBlockingWriteBytes is the size up to which vfs.OS releases its processor during a synchronous write.
-const maxBlockingWriteBytes = 64 << 10
-
 // MountVolume returns inner with the timing of device.
 func MountVolume(inner vfs.FS, device *volume.Volume) vfs.FS { return volumeFS{inner, device} }
 
@@ -57,7 +54,7 @@ func (f volumeFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f volumeFile) Sync() error {
-	return f.blocks.SyncWithoutProcessor(maxBlockingWriteBytes, f.File.Sync)
+	return f.blocks.SyncWithoutProcessor(f.File.Sync) // as vfs.OS does
 }
 
 func (f volumeFile) Close() error {

@@ -179,17 +179,9 @@ func (f *File) Sync(syncStorage func() error) error {
 	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, f.volume.sleep)
 }
 
-// SyncWithoutProcessor is Sync for a file that tells Go's scheduler that a sync of at most maxBytes blocks.
-func (f *File) SyncWithoutProcessor(maxBytes int64, syncStorage func() error) error {
-	extents, sleep := f.takeDirtyExtents(), f.volume.sleepWithoutProcessor
-	var byteCount int64
-	for _, e := range extents {
-		byteCount += e.end - e.start
-	}
-	if byteCount > maxBytes {
-		sleep = f.volume.sleep
-	}
-	return f.volume.syncExtents(extents, syncStorage, sleep)
+// SyncWithoutProcessor is Sync for a file that tells Go's scheduler that a sync blocks.
+func (f *File) SyncWithoutProcessor(syncStorage func() error) error {
+	return f.volume.syncExtents(f.takeDirtyExtents(), syncStorage, f.volume.sleepWithoutProcessor)
 }
 
 // Close writes the unsynced blocks in the background.
