@@ -33,8 +33,9 @@ func TestOutdatedMemberLeavesNoEmptyReplicaOnAnotherHost(t *testing.T) {
 		options := termraft.GroupCreationOptions{SkippedHosts: []hostID{8}}
 		c.checkError(c.hosts[1].CreateGroupWithOptions(c.newContext(), 1, termraft.Placement{Voters: listHosts(1, 3)}, options))
 		c.wipeHosts(7)
-		c.network.HealAll()
-		c.partitionHosts(listHosts(1, 6), []hostID{8})
+		// HealAll would deliver the destruction to host 8, even if another partition followed at once.
+		c.network.Heal(c.getAddress(7), c.getAddress(8))
+		c.network.Heal(c.getAddress(8), c.getAddress(7))
 		c.startHosts(7)
 		c.waitWithin(2*recoveryBound, "host 8 has started a replica on host 7", func() bool { return len(c.hosts[7].Groups()) == 1 })
 		time.Sleep(electionTimeout)
