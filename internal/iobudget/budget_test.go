@@ -85,7 +85,7 @@ func TestBackgroundWorkFillsAVolumeWithoutDelayingTheLog(t *testing.T) {
 func TestDelaysFromAnotherCauseDoNotSlowBackgroundWork(t *testing.T) {
 	for _, logInterval := range []time.Duration{0, 100 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			w := &workload{budget: New(), lateWriteShare: 0.1}
+			w := &workload{budget: New(), lateWriteShare: 1.0 / 7}
 			w.device.Store(newVolume(time.Millisecond, 1000))
 			if _, rate := w.measure(20*time.Second, logInterval, 1); rate < 250 {
 				t.Errorf("with a logInterval of %v, the rate is %.0f MiB/s, expected at least 250", logInterval, rate)
