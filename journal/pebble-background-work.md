@@ -57,6 +57,19 @@ its read, and include the load generator. Each row's two sides ran at the same t
 Pebble counts a value as garbage only after a compaction, so the peak exceeds what the ratio suggests. Over 180 s, the rewrites begin again, and a command writes 1,440 bytes.
 1,170 of those are its flush.
 
+## A small database on a large, well filled volume
+
+On nine machines, hosts with 1.8 GB of objects wrote 110 to 160 MiB/s at a fifth of the cell's load, and their files did not grow. That is the behaviour with
+a garbage ratio of 2%, which applied whenever under a tenth of the volume was free. Those machines have a disk of 32 GiB, probably on a filesystem that reports
+a much larger size; their free space was not recorded. The benchmark above reproduced it at 6,000 commands a second, with 20 of 250 GiB free:
+
+| Space is scarce below | Written bytes for a command | CPU, µs |
+|---|--:|--:|
+| A tenth of the volume | 18,750 | 72 |
+| **That, and the database's size plus 1 GiB** | 1,690 | 17.5 |
+
+Space is now also ample above twice that sum. A database that really fills its volume still pays ten times the writes for its last 2%.
+
 ## Not taken
 
 | Option | Result |

@@ -31,6 +31,8 @@ const (
 	maxFailedJobs = 200
 	// scarceSpaceDivisor says below which fraction of the volume its free space is scarce.
 	scarceSpaceDivisor = 10
+	// spaceMarginBytes is for the memtables and the host's log, if the database is small.
+	spaceMarginBytes = 1 << 30
 )
 
 // flusher makes batches durable by flushing the memtables. A position counts the bytes of all batches since Open.
@@ -55,7 +57,9 @@ type flusher struct {
 
 	// blockedCount counts the callers that wait for a flush or a compaction, with all stalled writes as one.
 	blockedCount, failedFlushCount, failedCompactionCount atomic.Int32
-	isSpaceScarce, isHalfFree                             atomic.Bool
+	isSpaceScarce, isSpaceAmple                           atomic.Bool
+	// liveBytes is the size of the tables and blob files that are not obsolete.
+	liveBytes atomic.Uint64
 
 	// ctx ends with the database's failure or with Close.
 	ctx    context.Context //nolint:containedctx // it is the lifetime of the flusher
@@ -196,8 +200,15 @@ func (f *flusher) runTimer() {
 	}
 }
 
+// readMetrics also sets liveBytes.
+func (f *flusher) readMetrics() *pebble.Metrics {
+	metrics := f.database.pebble.Metrics()
+	f.liveBytes.Store(metrics.Table.Local.LiveSize + metrics.BlobFiles.LiveSize)
+	return metrics
+}
+
 func (f *flusher) measureSublevels() int32 {
-	f.sublevelCount.Store(f.database.pebble.Metrics().Levels[0].Sublevels)
+	f.sublevelCount.Store(f.readMetrics().Levels[0].Sublevels)
 	return f.sublevelCount.Load()
 }
 
@@ -217,15 +228,17 @@ func (f *flusher) getMinPieceBytes(category pebblevfs.DiskWriteCategory) int {
 	return int(min(max(urgency, 0), 1) * urgentPieceBytes)
 }
 
-// measureFreeBytes also sets isSpaceScarce and isHalfFree. It returns a large number for a volume of unknown size.
+// measureFreeBytes also sets isSpaceScarce and isSpaceAmple. It returns a large number for a volume of unknown size.
 func (f *flusher) measureFreeBytes() uint64 {
 	d := f.database.directory
 	usage, err := d.fs.GetDiskUsage(d.path)
 	if err != nil || usage.TotalBytes == 0 {
 		return 1 << 62
 	}
-	f.isSpaceScarce.Store(usage.AvailBytes < usage.TotalBytes/scarceSpaceDivisor)
-	f.isHalfFree.Store(usage.AvailBytes > usage.TotalBytes/2)
+	// On a large volume that others have filled, the garbage of a small database is not worth ten times the writes.
+	sufficientBytes := f.liveBytes.Load() + spaceMarginBytes
+	f.isSpaceScarce.Store(usage.AvailBytes < min(usage.TotalBytes/scarceSpaceDivisor, sufficientBytes))
+	f.isSpaceAmple.Store(usage.AvailBytes > min(usage.TotalBytes/2, 2*sufficientBytes))
 	return usage.AvailBytes
 }
 

@@ -86,13 +86,14 @@ func (c *garbageCollector) collectGarbage(ctx context.Context) (err error) {
 	if err := c.deleteObsoleteTables(ctx); err != nil {
 		return err
 	}
-	freeBytes, metrics, failure := d.flusher.measureFreeBytes(), d.pebble.Metrics(), d.rewrites.failure.Load()
+	metrics := d.flusher.readMetrics()
+	freeBytes, failure := d.flusher.measureFreeBytes(), d.rewrites.failure.Load()
 	criteria := garbageCriteria{
 		isSpaceScarce: d.flusher.isSpaceScarce.Load(), hasManyDeletions: hasManyDeletions(metrics),
 		blocksRewrites: failure != nil && errors.Is(failure.err, errNothingFreed),
 	}
 	if criteria.isSpaceScarce {
-		d.expireOldestIterator(metrics.Table.Local.LiveSize+metrics.BlobFiles.LiveSize, freeBytes)
+		d.expireOldestIterator(d.flusher.liveBytes.Load(), freeBytes)
 	}
 	var levels [][]pebble.SSTableInfo
 	if criteria != (garbageCriteria{}) {

@@ -383,6 +383,39 @@ func TestCompactionsOfOverwrittenValuesStaySmallerThanAnEighthOfTheVolume(t *tes
 	})
 }
 
+// sharedVolume reports that other programs use foreignBytes of a larger volume.
+type sharedVolume struct {
+	*measuredVolume
+	foreignBytes uint64
+}
+
+func (v sharedVolume) GetDiskUsage(directory string) (pebblevfs.DiskUsage, error) {
+	usage, err := v.measuredVolume.GetDiskUsage(directory)
+	usage.TotalBytes += v.foreignBytes
+	return usage, err
+}
+
+func TestSmallDatabaseWithGigabytesFreeRewritesNothingDuringWrites(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		var rewriteCount atomic.Int64
+		volume := sharedVolume{&measuredVolume{FS: newMemoryFS()}, 230 << 30}
+		volume.capacityBytes.Store(20 << 30)
+		runSession(t, enableCompactions(volume, &rewriteCount), func(database *pebblestore.Database) {
+			writeSharedBlobFile(t, database, 20_000)
+			time.Sleep(time.Minute)
+			rewriteCount.Store(0)
+			database.NewStore(2).NewGroupConfig().OnDeleted() // a third of the blob file
+			for range 60 {
+				appendValues(t, database.NewStore(4), 1, 10)
+				time.Sleep(time.Second)
+			}
+			if count := rewriteCount.Load(); count != 0 {
+				t.Errorf("%d rewrites have begun with 20 of 250 GiB free, expected none", count)
+			}
+		})
+	})
+}
+
 func TestGarbageWaitsDuringWritesOnlyOnAHalfEmptyVolume(t *testing.T) {
 	for name, usedPercent := range map[string]int64{"ample space": 10, "less space": 70} {
 		t.Run(name, func(t *testing.T) {

@@ -50,7 +50,7 @@ func (d *Database) getGarbageRatio() float64 {
 	switch f := d.flusher; {
 	case f.isSpaceScarce.Load():
 		return scarceGarbageRatio
-	case f.isHalfFree.Load() && time.Since(*f.lastFlushTime.Load()) < 2*flushInterval:
+	case f.isSpaceAmple.Load() && time.Since(*f.lastFlushTime.Load()) < 2*flushInterval:
 		return busyGarbageRatio
 	}
 	return targetGarbageRatio
