@@ -71,6 +71,18 @@ Each part by itself, there, on a shared machine and before copies were repeated:
 | **Both** | 3.0 / 3.9, 3.0 / 4.0, 3.4 / 6.4 |
 | Both, 0.75 ms apart | 2.9 / 3.7, 3.0 / 4.2, 3.0 / 4.4, with 2,650 of the volume's 3,000 operations |
 
+## Sealing small writes without the overlap
+
+That part would be safe against the fault above. On a shared machine, on the cloud volume at 60,000/s:
+
+| | On request only | Every small write |
+|---|---|---|
+| All hosts up | 3.4 / 7.1, 3.3 / 7.7, 3.7 / 7.9 | 4.0 / 5.6, 4.1 / 6.5, 4.3 / 7.0 |
+| One is killed after a quarter of the trial | 4.1 / 8.0, 3.9 / 9.1, 4.4 / 8.4 | 4.1 / 6.4, 4.2 / 7.0, 4.3 / 6.7 |
+
+It lowers p99 by a sixth to a fifth, and raises the calm median by a fifth. We left it out, because a healthy cluster would then commit with three sealed copies instead of five stored ones. The known issue of a damaged last frame
+and its copy would apply to each entry until a fourth voter has stored it. To build it, take `hasSmallWrites` and `prefersCopy` from `internal/loop/seal.go` of 5fed7ec8.
+
 ## Wrong guesses
 
 - That the slowest of five voters decides the tail on noisy machines. With every host paused for 15% of the time, 3 ms on average, hosts already sealed nearly every write
@@ -98,14 +110,15 @@ Each part by itself, there, on a shared machine and before copies were repeated:
 
 ## What stands in the way
 
-The experiments in the last column ran with the rejected design, which sealed nothing by itself at the two high rates.
+The experiments in the last column ran with the rejected design, which sealed nothing by itself at the two high rates, and before
+[large writes released their processor](blocking-write.md).
 
 | Target for p99 | Now | Measurement |
 |---|---|---|
 | Cloud, 60,000/s: half of etcd/raft's | 0.70, 0.69 and 0.68 of it, with two clusters at a time | Overlapping copies reached 0.62, 0.48 and 0.53. The floor, which has no protocol and no forwarding, is at 0.40 to 0.46. So the safe choices wait for the slowest of five writes, or for the rest of another |
 | Real disk, 60,000/s: 3.4 ms | 4.3 to 4.6 | The floor's median is 1.2 ms and ours 2.7, with either commit rule. A progress marker a hundred times as rarely changes nothing: 4.7, 4.2, 4.3. We did not split the rest among forwarding and holds |
-| Real disk, 450,000/s: 10 ms | 22 to 33 | On the NVMe volume p99 is 37 and 46, and 35 and 36 with `GOGC=off`. With `GOMAXPROCS=4` on the same two cores the median falls from 9.2 to 6.3 ms, and p99 is 21 and 62. So goroutines wait for two processors. Waiting 20 ms for the fast quorum gains nothing: 22, 32, 41 |
-| 3,000 groups at 600,000/s: 10 ms | 29, in the one quiet run | On the NVMe volume, `GOGC=off` takes p99 from 74 and 65 to 25 and 45. Of 600 allocated bytes for a commit, about 460 are the future, its data and its queue item, which `CompletionQueue.Propose` avoids |
+| Real disk, 450,000/s: 10 ms | 19 to 30 | On the NVMe volume p99 is 37 and 46, and 35 and 36 with `GOGC=off`. With `GOMAXPROCS=4` on the same two cores the median falls from 9.2 to 6.3 ms, and p99 is 21 and 62. So goroutines wait for two processors. Waiting 20 ms for the fast quorum gains nothing: 22, 32, 41 |
+| 3,000 groups at 600,000/s: 10 ms | 35, in the one quiet run | On the NVMe volume, `GOGC=off` takes p99 from 74 and 65 to 25 and 45. Of 600 allocated bytes for a commit, about 460 are the future, its data and its queue item, which `CompletionQueue.Propose` avoids |
 
 Both profiles at the high rates are flat: `memmove` has 7 to 9%, from ten callers, system calls 7 to 10%, and records that leave the fast path under 2%. The buffer of the copies grew by
 quarters. It now doubles, which took its garbage in one run at 450,000/s from 78 to 46 MB.
