@@ -73,6 +73,32 @@ func checkOpenRestoresAFrameOnAFullVolume(t *testing.T) {
 	requireThreeEntries(t, crashed)
 }
 
+// See journal/bugs/start-overwrites-a-durable-frame.md.
+func TestOpenOnAFullVolumeOverwritesNoFrameThatAHeaderProvesDurable(t *testing.T) {
+	const dataBytes = 600 << 10
+	memory, log := openLogOnFullVolume(t, dataBytes)
+	last, nextCopy := locateLastFrame(log), log.copies.lastCopy.selectDisjointRange(dataBytes)
+	var crashed *vfs.Memory
+	log.runConcurrently = func(writeFrame, writeCopy func()) {
+		writeCopy()
+		crashed = memory.Clone()
+		writeFrame()
+	}
+	requireVolumeFull(t, writeEntryOfSize(log, 4, dataBytes))
+	crashed.Crash(nil)
+	require.NoError(t, crashed.FlipBit(copyPath, (nextCopy.start+frameHeaderBytes)*8)) // as if the copy were torn
+	crashed.SetCapacity(crashed.UsedBytes())
+	filesystem := vfs.WithFaults(crashed, func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && path == last.path {
+			t.Errorf("Open writes to %s, which holds the last frame", path)
+		}
+		return nil
+	})
+	openTestLog(t, Options{FS: filesystem, Directory: testDirectory, Random: newRandom(1)})
+	crashed.Crash(nil)
+	requireThreeEntries(t, crashed)
+}
+
 func TestOpenRewritesTheLastFrameWithADepletedReserve(t *testing.T) {
 	memory, _ := openLogOnFullVolume(t, 200<<10)
 	memory.Crash(nil)

@@ -298,7 +298,7 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 	return neededBytes > minSegmentBytes || err == nil && space.FreeBytes+reserveBytes < 2*(neededBytes+l.blockBytes)
 }
 
-// canOverwriteLastFrame reports whether a power loss may garble the last frame, which neither the seal nor the marker names.
+// canOverwriteLastFrame reports whether a power loss may garble the last frame, which nothing proves durable.
 // Above maxUnsealedBytes, such a frame either has a copy or was never acknowledged.
 func (r *recovery) canOverwriteLastFrame() bool {
 	return r.hasCopyOfLastFrame() || r.lastFrame.countFrameBytes() > maxUnsealedBytes

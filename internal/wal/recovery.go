@@ -32,7 +32,8 @@ type recovery struct {
 	endFrame uint64
 	// gaps lists the missing or invalid frames that a valid one follows.
 	gaps []frameGap
-	// isLastFrameDurable says that the seal or the progress marker names the write that lastFrame was read from.
+	// isLastFrameDurable says that the seal or the progress marker names the write that lastFrame was read from, or that a
+	// later header proves it durable.
 	isLastFrameDurable bool
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
@@ -116,6 +117,7 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 	}
 	// A torn tail starts with an invalid frame that no header proves durable.
 	durableFrame := max(r.scanner.maxDurableFrame, sealed.frameNumber)
+	r.isLastFrameDurable = r.isLastFrameDurable || r.lastFrame.number > 0 && r.lastFrame.number <= durableFrame
 	for len(r.tailFrames) > 1 && r.tailFrames[0].number <= durableFrame {
 		r.tailFrames = r.tailFrames[1:]
 	}
