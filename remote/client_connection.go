@@ -55,6 +55,8 @@ type clientConnection struct {
 	isDialled atomic.Bool
 	// A chunk of a large write, a part of a large reply, or any input has been transferred since the monitor's last check.
 	hasWrittenChunk, hasReadChunk, hasInput atomic.Bool
+	// hasUnhandledRead belongs to the reader. It is set from a read of the socket until the next call of handleReplies.
+	hasUnhandledRead bool
 	pacer                                   hold.Pacer
 }
 
@@ -120,7 +122,11 @@ func (c *Client) runConnection(ctx context.Context, connection *clientConnection
 	isInLargeFrame := false
 	socket := observedConn{rawio.Wrap(rawConn), func() {
 		connection.receivedAge.Store(int64(time.Since(connection.openedAt)))
-		if connection.hasInput.Store(true); isInLargeFrame {
+		// handleReplies judges the first read, or the monitor could count a heartbeat before it has been decoded.
+		if connection.hasUnhandledRead {
+			connection.hasInput.Store(true)
+		}
+		if connection.hasUnhandledRead = true; isInLargeFrame {
 			connection.hasReadChunk.Store(true)
 		}
 	}}
@@ -214,6 +220,7 @@ func (c *Client) takeRequests(connection *clientConnection, empty []byte, alarm 
 
 func (c *Client) readReplies(connection *clientConnection, frames frameReader) error {
 	var replies []wireReply
+	connection.hasUnhandledRead = false
 	for {
 		reply, err := frames.readReply()
 		if err != nil {
@@ -221,6 +228,7 @@ func (c *Client) readReplies(connection *clientConnection, frames frameReader) e
 		}
 		if replies = append(replies, reply); !frames.hasBufferedFrame() {
 			c.handleReplies(connection, replies)
+			connection.hasUnhandledRead = false
 			frames = frames.growFor(len(replies))
 			clear(replies)
 			replies = replies[:0]
