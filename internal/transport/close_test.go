@@ -85,6 +85,9 @@ func TestCloseReturnsWhileUserCodeBlocks(t *testing.T) {
 				blocker.isEnabled.Store(true)
 				for lane := range wire.LaneCount { // one lane is established, and the others need a handshake
 					host.Send(2, lane, nil)
+					if method == "Dial" {
+						synctest.Wait() // or the peer's connection could make the host's dial unnecessary
+					}
 					peer.Send(1, lane, nil)
 				}
 				synctest.Wait()
