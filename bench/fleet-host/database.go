@@ -11,6 +11,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/fleet/objects"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/report"
 	"github.com/lorimer-scheduling/termraft/internal/fleet/workload"
+	"github.com/lorimer-scheduling/termraft/internal/history"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
 
@@ -21,6 +22,11 @@ const (
 	slotPrefix     = 's' // the number is a slot of the scheduler's state; see replica
 	keyBytes       = 5
 )
+
+// positionBytes is the length of the value of positionKey.
+const positionBytes = 8 + history.StateSize
+
+var positionKey = encodeKey(positionPrefix, 0)
 
 func encodeKey(prefix byte, number uint32) []byte {
 	return appendKey(make([]byte, 0, keyBytes), prefix, number)
@@ -60,10 +66,14 @@ func (d database) MeasureCaches() report.CacheUsage {
 }
 
 // applyChange applies one of the changes that a replica derives from its entries. That is a key and its new value; or
-// objectPrefix, the group and a command of package objects.
+// objectPrefix, the group and a command of package objects. The new value of positionKey follows in both cases.
 func applyChange(batch *pebblestore.Batch, change termraft.Entry) (any, error) {
+	positionOffset := len(change.Data) - positionBytes
+	if err := batch.Set(positionKey, change.Data[positionOffset:]); err != nil {
+		return nil, err
+	}
 	key := change.Data[:keyBytes]
-	change.Data = change.Data[keyBytes:]
+	change.Data = change.Data[keyBytes:positionOffset]
 	if key[0] != objectPrefix {
 		return nil, batch.Set(key, change.Data)
 	}

@@ -53,7 +53,7 @@ type changeList struct {
 
 var changeListPool = sync.Pool{New: func() any { return new(changeList) }}
 
-// addChange adds a change with the position of entry, whose data is what extended has appended to l.buffer.
+// addChange adds a change with the index of entry, whose data is what extended has appended to l.buffer.
 func (l *changeList) addChange(entry termraft.Entry, extended []byte) {
 	entry.Data, l.buffer = extended[len(l.buffer):], extended
 	l.changes, l.results = append(l.changes, entry), append(l.results, nil)
@@ -65,25 +65,25 @@ func (l *changeList) release() {
 	changeListPool.Put(l)
 }
 
-// ApplyBatch implements termraft.BatchApplier. It gives the Store one change for each entry, and one for the position.
+// ApplyBatch implements termraft.BatchApplier. It gives the Store one change for each entry. Each change ends with the
+// position after its entry, because the Store may end a batch after any change, and a crash may lose the later batches.
 func (r *replica) ApplyBatch(entries []termraft.Entry, values []any) error {
 	list := changeListPool.Get().(*changeList)
 	defer list.release()
 	for index, entry := range entries {
+		var extended []byte
 		if objects.IsCommand(entry.Data) {
 			r.machine.RecordObjectCommand(entry)
-			list.addChange(entry, append(appendKey(list.buffer, objectPrefix, uint32(r.group)), entry.Data...))
-			continue
+			extended = append(appendKey(list.buffer, objectPrefix, uint32(r.group)), entry.Data...)
+		} else {
+			values[index] = r.machine.Apply(entry)
+			var err error
+			if extended, err = r.appendNextSlot(list.buffer, entry); err != nil {
+				return err
+			}
 		}
-		values[index] = r.machine.Apply(entry)
-		extended, err := r.appendNextSlot(list.buffer, entry)
-		if err != nil {
-			return err
-		}
-		list.addChange(entry, extended)
+		list.addChange(entry, r.appendPosition(extended))
 	}
-	position := binary.BigEndian.AppendUint64(appendKey(list.buffer, positionPrefix, 0), r.commandCount)
-	list.addChange(entries[len(entries)-1], append(position, r.machine.History.EncodeState()...))
 	if err := r.Store.ApplyBatch(list.changes, list.results); err != nil {
 		return err
 	}
@@ -93,6 +93,11 @@ func (r *replica) ApplyBatch(entries []termraft.Entry, values []any) error {
 		}
 	}
 	return nil
+}
+
+// appendPosition appends the value of positionKey, which has positionBytes.
+func (r *replica) appendPosition(buffer []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(buffer, r.commandCount), r.machine.History.EncodeState()...)
 }
 
 // appendNextSlot appends the change that stores entry, which the scheduler has just applied.
@@ -138,7 +143,7 @@ func (r *replica) Restore(reader io.Reader) error {
 // loadMachine sets the scheduler and the history to the state in the Store.
 func (r *replica) loadMachine() error {
 	r.isLoaded = true
-	position, err := ignoreNotFound(r.Get(encodeKey(positionPrefix, 0)))
+	position, err := ignoreNotFound(r.Get(positionKey))
 	if position == nil {
 		return err
 	}
