@@ -57,11 +57,20 @@ type clientConnection struct {
 	hasWrittenChunk, hasReadChunk, hasInput atomic.Bool
 	// hasUnhandledRead belongs to the reader. It is set from a read of the socket until the next call of handleReplies.
 	hasUnhandledRead bool
-	pacer                                   hold.Pacer
+	pacer            hold.Pacer
 }
 
 // isWaiting reports whether the host owes an answer.
 func (n *clientConnection) isWaiting() bool { return len(n.attempts) > 0 || !n.isEstablished }
+
+func (n *clientConnection) hasPendingRead() bool {
+	for _, attempt := range n.attempts {
+		if attempt.call.opcode.isRead() {
+			return true
+		}
+	}
+	return false
+}
 
 // isCurrent is false after a failure or a shutdown notice. New attempts then use another connection.
 func (n *clientConnection) isCurrent() bool { return n.endpoint.connection == n }
@@ -277,8 +286,8 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		}
 		c.endAttempt(connection.endpoint, attempt, reply, true, now)
 	}
-	// No reply waits behind a heartbeat, and the host sends those even if no request reaches it.
-	if isHostIdle {
+	// No reply waits behind a heartbeat, and the host sends those even if no request reaches it. But a Query may be running.
+	if isHostIdle && !connection.hasPendingRead() {
 		connection.hasInput.Store(false)
 	} else {
 		connection.silentCheckCount = 0

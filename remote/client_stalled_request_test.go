@@ -58,3 +58,34 @@ func TestCallEndsAlthoughItsStalledConnectionHasAWatch(t *testing.T) {
 		})
 	}
 }
+
+// startSleepingQueries gives host 1 a Querier that takes duration.
+func (c *watchCluster) startSleepingQueries(duration time.Duration) {
+	querier := querierFunc(func([]byte) (Value, error) {
+		time.Sleep(duration)
+		return Value{}, nil
+	})
+	c.options.FindReplica = func(id termraft.GroupID) (Replica, bool) {
+		return Replica{Group: c.GetGroup(1, id), Querier: querier}, true
+	}
+	c.restartServer(1)
+}
+
+func TestHeartbeatsKeepTheConnectionOfALongQueryUntilRetryTimeout(t *testing.T) {
+	const queryDuration = 20 * time.Second
+	for retryTimeout, expectedErr := range map[time.Duration]error{30 * time.Second: nil, 10 * time.Second: termraft.ErrTimeout} {
+		t.Run(retryTimeout.String(), func(t *testing.T) {
+			runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{HostCount: 1}, func(t *testing.T, c *watchCluster) {
+				c.startSleepingQueries(queryDuration)
+				client := c.newClient(ClientConfig{RetryTimeout: retryTimeout}, 1)
+				c.startMirror(client, testGroup, allKeys, nil)
+				c.findWatchedHost()
+				response := client.Do(t.Context(), Request{Group: testGroup, Operation: OperationRead})
+				if !errors.Is(response.Err, expectedErr) || response.AttemptCount != 1 {
+					t.Errorf("the read has the error %v after %d attempts, expected %v after 1", response.Err, response.AttemptCount, expectedErr)
+				}
+				time.Sleep(queryDuration) // a query can outlast its connection
+			})
+		})
+	}
+}

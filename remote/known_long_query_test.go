@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/watchcheck"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
@@ -15,14 +14,7 @@ func TestQueryThatIsShorterThanRetryTimeoutSucceeds(t *testing.T) {
 	const queryDuration, retryTimeout = 20 * time.Second, 30 * time.Second
 	knownissue.ExpectFailure(t, "has failed with RetryTimeout", func(t *testing.T) {
 		runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{HostCount: 1}, func(t *testing.T, c *watchCluster) {
-			querier := querierFunc(func([]byte) (Value, error) {
-				time.Sleep(queryDuration)
-				return Value{}, nil
-			})
-			c.options.FindReplica = func(id termraft.GroupID) (Replica, bool) {
-				return Replica{Group: c.GetGroup(1, id), Querier: querier}, true
-			}
-			c.restartServer(1)
+			c.startSleepingQueries(queryDuration)
 			if _, err := c.newClient(ClientConfig{RetryTimeout: retryTimeout}, 1).Read(t.Context(), testGroup, nil); err != nil {
 				t.Errorf("a query of %v has failed with RetryTimeout %v, expected success: %v", queryDuration, retryTimeout, err)
 			}

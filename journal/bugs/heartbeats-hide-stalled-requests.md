@@ -10,8 +10,11 @@
 - **Fix:** A heartbeat or a report of a cursor shows that the host had no reply to write, so it no longer counts as input while attempts wait. The
   connection closes after 3 ET, as one without a watch does. A reply can wait behind events, so those still count, but a connection that has
   answered no attempt for `RetryTimeout` plus 3 ET is closed too.
-- **Limit:** With a steady stream of events on each stalled connection, calls end as `Unknown` after 13 s instead of succeeding on a new one.
-- **Test:** `TestCallEndsAlthoughItsStalledConnectionHasAWatch`.
+- **A regression of that fix:** A running `Query` has no reply to write either, so [long queries](long-query-counts-as-silence.md) that succeeded
+  beside a watch in 0.5.0 failed. Heartbeats therefore count like events while a read is pending.
+- **Limit:** With a steady stream of events or a pending read on each stalled connection, calls end as `Unknown` after 13 s instead of succeeding on
+  a new one. A query beside a watch now fails after `RetryTimeout` plus 3 ET, if the connection has no other reply; in 0.5.0 it had no limit.
+- **Tests:** `TestCallEndsAlthoughItsStalledConnectionHasAWatch`, `TestHeartbeatsKeepTheConnectionOfALongQueryUntilRetryTimeout`.
 
 ## Steps
 

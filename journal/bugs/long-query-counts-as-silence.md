@@ -20,4 +20,4 @@ Three host processes whose `Query` sleeps. A new `remote.Client` makes 50 propos
 | 1 | 8 s | 10 s | Fails after 11 to 12 s and 3 attempts | Succeeds after 8 s |
 | 1 | 20 s | 30 s | Fails after 30 to 33 s and 8 or 9 attempts | Succeeds after 20 s |
 
-So any rule that disregards heartbeats must keep the last column. The first fix of the hang with heartbeats did not.
+`TestHeartbeatsKeepTheConnectionOfALongQueryUntilRetryTimeout` guards the last column.
