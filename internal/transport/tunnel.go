@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -122,10 +123,12 @@ func (t *Transport) serveTunnel(
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() {
+	closeBoth := sync.OnceFunc(func() {
 		conn.abort()
 		_ = targetConn.Close()
 	})
+	context.AfterFunc(ctx, closeBoth)
+	defer closeBoth() // Transport.Close waits for this goroutine, but not for that of AfterFunc
 	if sendReply() {
 		t.goroutines.Go(func() {
 			defer cancel(nil)
