@@ -40,3 +40,17 @@ with the same assertions. Why only some starts restored the frame is not traced.
 
 `TestKillShowsAsCommitGap` in the comparative benchmark once saw etcd/raft elect no leader in 3.5 s, which was all that its load and drain
 allowed. A split vote is the likely cause. The load now lasts 10 s, with the same assertions.
+
+## After the work on speed
+
+The same method, on a loaded machine, with 2 to 32 threads. To confirm a race, the suspected order was forced before the fix.
+
+| Test | Before | After | Cause |
+|---|---|---|---|
+| `TestOutdatedMemberLeavesNoEmptyReplicaOnAnotherHost` | 12 of 280 | 0 of 420 | Test: `HealAll` delivered the held destruction to host 8 before the next partition. It now heals one link |
+| `TestCallEndsAlthoughItsStalledConnectionHasAWatch` | 1 of about 500; 64 of 90 with a delay in the reader | 0 of 180 with that delay | Product: a check of the monitor between the read of a heartbeat and its decoding reset the silence |
+| `TestTunnelPassesSeveralRelays` | 5 of 1,900 | 0 of 8,000 | Product: `Transport.Close` did not wait for the goroutine that closed a tunnel's target |
+| `TestCloseReturnsWhileUserCodeBlocks` | 1 of 6,000; 20 of 20 if the peer sends first | 0 of 36,000 | Test: the peer's connections arrived first, so no `Dial` blocked |
+
+`TestRecoverCommandWithTwoSurvivors` once timed out under the race detector, at a load average of 220 on 32 cores. The work on speed did not
+slow it down: both versions at once on four loaded cores took 52, 70 and 33 s before, and 48, 71 and 35 s after.

@@ -12,6 +12,8 @@
   answered no attempt for `RetryTimeout` plus 3 ET is closed too.
 - **A regression of that fix:** A running `Query` has no reply to write either, so [long queries](long-query-counts-as-silence.md) that succeeded
   beside a watch in 0.5.0 failed. Heartbeats therefore count like events while a read is pending.
+- **Race in the first fix:** The reader flagged its input before it had decoded it, so a check in between counted a heartbeat. It now flags only a
+  second read without a complete frame.
 - **Limit:** With a steady stream of events or a pending read on each stalled connection, calls end as `Unknown` after 13 s instead of succeeding on
   a new one. A query beside a watch now fails after `RetryTimeout` plus 3 ET, if the connection has no other reply; in 0.5.0 it had no limit.
 - **Tests:** `TestCallEndsAlthoughItsStalledConnectionHasAWatch`, `TestHeartbeatsKeepTheConnectionOfALongQueryUntilRetryTimeout`.
