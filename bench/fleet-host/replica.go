@@ -105,7 +105,8 @@ func (r *replica) appendNextSlot(buffer []byte, entry termraft.Entry) ([]byte, e
 	slot := uint32(r.commandCount % slotCount)
 	r.commandCount++
 	if buffer = appendKey(buffer, slotPrefix, slot); slot > 0 {
-		return append(binary.BigEndian.AppendUint64(buffer, entry.Index), entry.Data...), nil
+		buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, entry.Index), entry.Term)
+		return append(buffer, entry.Data...), nil
 	}
 	snapshot, err := r.machine.Scheduler.Snapshot()
 	if err != nil {
@@ -164,6 +165,7 @@ func (r *replica) loadSlot(slot uint32) error {
 	if slot == 0 {
 		return r.machine.Scheduler.Restore(bytes.NewReader(value))
 	}
-	r.machine.ApplyToScheduler(termraft.Entry{Index: binary.BigEndian.Uint64(value), Data: value[8:]})
+	// The scheduler derives attempts from the index and the term.
+	r.machine.ApplyToScheduler(termraft.Entry{Index: binary.BigEndian.Uint64(value), Term: binary.BigEndian.Uint64(value[8:]), Data: value[16:]})
 	return nil
 }

@@ -125,3 +125,32 @@ func TestReplicaResumesAfterAPartlyStoredCall(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaKeepsItsAttemptsAcrossARestart(t *testing.T) {
+	const term = 3
+	var entries []termraft.Entry
+	for index, data := range [][]byte{
+		objects.AppendCreate(nil, testGroup, 0, testObjectCount, testObjectBytes),
+		{byte(scheduler.EnableProtocol7Rules), term},
+		scheduler.AppendRegisterWorker(nil, "w", 1),
+		scheduler.AppendSubmitTask(nil, "t", nil),
+		{byte(scheduler.AssignTasks), term, 1, 't', 1, 'w'},
+	} {
+		entries = append(entries, termraft.Entry{Index: uint64(index + 1), Term: term, Data: data})
+	}
+	directory, options := t.TempDir(), pebblestore.Options{Apply: applyChange}
+	stored, _, closeDatabase := openReplica(t, directory, options)
+	err := stored.ApplyBatch(entries, make([]any, len(entries)))
+	assigned, _ := stored.machine.Scheduler.GetTask("t")
+	closeDatabase()
+	if err != nil || assigned.Attempt == 0 {
+		t.Fatalf("ApplyBatch returned %v and left the task %+v, expected an attempt", err, assigned)
+	}
+
+	stored, _, closeDatabase = openReplica(t, directory, options)
+	defer closeDatabase()
+	if task, _ := stored.machine.Scheduler.GetTask("t"); task.Attempt != assigned.Attempt {
+		t.Errorf("the attempt is %d after the restart, expected %d", task.Attempt, assigned.Attempt)
+	}
+	checkState(t, stored, entries)
+}
