@@ -124,7 +124,8 @@ func TestClientRecoversWithATimeoutBelowTwoRoundTrips(t *testing.T) {
 }
 
 func TestWaitForALateReplyDoesNotDelayAFailover(t *testing.T) {
-	const registrationLatency = 100 * time.Millisecond
+	// The reply follows a check of the monitor, instead of racing with it. That is the slowest phase for the failover.
+	const registrationLatency = 100*time.Millisecond + time.Microsecond
 	for name, test := range map[string]struct {
 		host     mockHost
 		maxDelay time.Duration
