@@ -51,6 +51,7 @@ The same method, on a loaded machine, with 2 to 32 threads. To confirm a race, t
 | `TestCallEndsAlthoughItsStalledConnectionHasAWatch` | 1 of about 500; 64 of 90 with a delay in the reader | 0 of 180 with that delay | Product: a check of the monitor between the read of a heartbeat and its decoding reset the silence |
 | `TestTunnelPassesSeveralRelays` | 5 of 1,900 | 0 of 8,000 | Product: `Transport.Close` did not wait for the goroutine that closed a tunnel's target |
 | `TestCloseReturnsWhileUserCodeBlocks` | 1 of 6,000; 20 of 20 if the peer sends first | 0 of 36,000 | Test: the peer's connections arrived first, so no `Dial` blocked |
+| `TestWatchWaitsForAStoppedReplicaIfTheOthersAreNotWatchable` | 3 of 4,000; 8 of 4,000 before the work on speed | 0 of 18,000 | Product: a watch read `ctx.Err` three times. If its context ended in between, it returned an opening's error instead |
 | `TestWaitForALateReplyDoesNotDelayAFailover` | 16 of 1,200; 17 of 2,000 before the work on speed | 0 of 12,000 | A reply and a check of the monitor had the same instant. The reply now comes 1 µs later |
 
 The last one leaves a delay in the client. If a check falls between a completed call and the next attempt while the monitor keeps running,

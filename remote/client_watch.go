@@ -48,11 +48,11 @@ func (c *Client) WatchEvents(
 			if err == nil {
 				return
 			}
-			clusterErr := c.checkReplicasRemain(group)
-			if !errors.Is(err, ctx.Err()) { // the error of an opening adds why it has been waiting
-				err = cmp.Or(ctx.Err(), clusterErr, err)
+			contextErr, clusterErr := ctx.Err(), c.checkReplicasRemain(group)
+			if !errors.Is(err, contextErr) { // the error of an opening adds why it has been waiting
+				err = cmp.Or(contextErr, clusterErr, err)
 			}
-			if ctx.Err() != nil || clusterErr != nil || isFinalWatchError(err, stream != nil) {
+			if contextErr != nil || clusterErr != nil || isFinalWatchError(err, stream != nil) {
 				yield(termraft.Event{}, fmt.Errorf("remote: watch group %d: %w", group, err))
 				return
 			}
