@@ -206,7 +206,7 @@ func TestDisputedLogIsKeptUntilSpaceIsScarce(t *testing.T) {
 		lastIndex, startedAt := s.getLastIndex(1), s.now
 		for s.getRaft(1).GetBase().Index <= lastIndex { // a full disk would fail the proposal
 			s.commitEntries(1, 1)
-			s.runFor(electionTimeout / 4)
+			s.requireAlways(electionTimeout/4, "space for commands", func() bool { return !s.getStats(1).IsDiskFull.Load() })
 		}
 		s.require(s.now-startedAt > 20*electionTimeout, "the log was compacted after %v", s.now-startedAt)
 		s.require(!s.getRaft(1).IsSnapshotConfirmed(), "the wrong snapshot is confirmed")
