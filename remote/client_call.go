@@ -150,12 +150,16 @@ func (c *Client) unlockAndRunCallbacks() {
 	callbackPool.Put(batch)
 }
 
+func (c *Client) copyObservedData(call *call) {
+	if c.config.ObserveAttempt != nil {
+		call.observedData = slices.Clone(call.request.Data)
+	}
+}
+
 func (c *Client) startCall(started *call) {
 	now := time.Now()
 	started.startedAt, started.outcome = cmp.Or(started.request.StartedAt, now), termraft.NotLeader
-	if c.config.ObserveAttempt != nil {
-		started.observedData = slices.Clone(started.request.Data)
-	}
+	c.copyObservedData(started)
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	c.inFlightCount++

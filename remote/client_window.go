@@ -77,6 +77,10 @@ func (c *Client) releaseSlot(w *slots) {
 		case now.Sub(next.startedAt) >= c.config.RetryTimeout:
 			c.expireCall(next)
 		case !next.isDone:
+			if update := next.request.UpdateData; update != nil {
+				next.request.Data = update(next.request)
+				c.copyObservedData(next)
+			}
 			c.activateCall(next, now)
 		}
 	}

@@ -59,6 +59,9 @@ type Request struct {
 	MinIndex, MinTerm uint64
 	// Keys are those of an OperationWatch.
 	Keys termraft.KeySet
+	// UpdateData, if set, replaces Data once the request has waited for [ClientConfig].MaxInFlightPerGroup, before its first attempt.
+	// It is for a precondition that expires. It must not block, call the Client or modify Data.
+	UpdateData func(Request) []byte
 }
 
 // Value is a service's result of a command or a query.

@@ -30,6 +30,9 @@ func (c *clientCall) encodeRequest() (err error) {
 		c.encoded.StartedAt = time.Now()
 	}
 	c.needsClock = c.encoded.Operation == remote.OperationPropose && decodeKind(c.encoded.Data).acceptsLeaseClock()
+	if c.needsClock {
+		c.encoded.UpdateData = c.client.clocks.updateClock
+	}
 	if limit := MaxCommandBytes - maxLeaseClockBytes; c.needsClock && len(c.encoded.Data) > limit {
 		return fmt.Errorf("%w: the command has %d bytes, expected at most %d", termraft.ErrTooLarge, len(c.encoded.Data), limit)
 	}

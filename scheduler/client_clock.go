@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func (c *clockCache) requestClock(id termraft.GroupID, waiter clockWaiter) {
 		group.isReading, group.waiters = true, append(group.waiters, waiter)
 		c.waiterCount++
 		if c.mutex.Unlock(); !wasReading {
-			c.readClock(id, waiter.startedAt)
+			c.readClock(id, waiter.startedAt, 1)
 		}
 	}
 }
@@ -102,7 +103,8 @@ func (c *clockCache) waitForClock(ctx context.Context, id termraft.GroupID, star
 	}
 }
 
-func (c *clockCache) readClock(id termraft.GroupID, startedAt time.Time) {
+// readClock starts a read for the first waiterCount waiters of the group.
+func (c *clockCache) readClock(id termraft.GroupID, startedAt time.Time, waiterCount int) {
 	query := []byte{byte(operationGetLeaseClock)}
 	request := remote.Request{Group: id, Operation: remote.OperationRead, Data: query, StartedAt: startedAt}
 	c.remote.Send(request, func(response remote.Response) {
@@ -111,19 +113,21 @@ func (c *clockCache) readClock(id termraft.GroupID, startedAt time.Time) {
 			c.storeClock(id, response.Value.Data)
 			err = nil
 		}
-		c.resumeWaiters(id, err, time.Since(startedAt) >= c.retryTimeout)
+		c.resumeWaiters(id, waiterCount, err, time.Since(startedAt) >= c.retryTimeout)
 	})
 }
 
-// resumeWaiters ends a read. After a timeout, it starts another for the waiters whose own RetryTimeout has not elapsed.
-func (c *clockCache) resumeWaiters(id termraft.GroupID, err error, hasTimedOut bool) {
+// resumeWaiters ends a read. Its error concerns only the waiterCount waiters that preceded it, and a timeout only those whose
+// own RetryTimeout has elapsed. The others get another read.
+func (c *clockCache) resumeWaiters(id termraft.GroupID, waiterCount int, err error, hasTimedOut bool) {
 	c.mutex.Lock()
 	group := c.groups[id]
-	for len(group.waiters) > 0 {
+	for ; len(group.waiters) > 0; waiterCount-- {
 		waiter, clock := group.waiters[0], group.leaseClock
-		if err != nil && hasTimedOut && time.Since(waiter.startedAt) < c.retryTimeout {
+		if err != nil && (waiterCount == 0 || hasTimedOut && time.Since(waiter.startedAt) < c.retryTimeout) {
+			waiterCount = len(group.waiters)
 			c.mutex.Unlock()
-			c.readClock(id, waiter.startedAt)
+			c.readClock(id, waiter.startedAt, waiterCount)
 			return
 		}
 		group.waiters[0], group.waiters = clockWaiter{}, group.waiters[1:]
@@ -136,6 +140,20 @@ func (c *clockCache) resumeWaiters(id termraft.GroupID, err error, hasTimedOut b
 		delete(c.groups, id)
 	}
 	c.mutex.Unlock()
+}
+
+// updateClock gives a command that has waited in the client the latest lease clock, because its own may be stale by now.
+func (c *clockCache) updateClock(request remote.Request) []byte {
+	var clock leaseClock
+	c.mutex.Lock()
+	if group := c.groups[request.Group]; group != nil {
+		clock = group.leaseClock
+	}
+	c.mutex.Unlock()
+	if !clock.isEnforced || bytes.HasPrefix(request.Data, appendLeaseClock(make([]byte, 0, maxLeaseClockBytes), clock.value)) {
+		return request.Data
+	}
+	return clock.addToCommand(TrimLeaseClock(request.Data))
 }
 
 // addToCommand returns data, a valid command, with the lease clock if the group can check it.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/remote"
 )
@@ -40,6 +41,8 @@ const (
 	// EnableProtocol7Rules follows the finalization of peer protocol 7, and includes EnablePreconditions.
 	EnableProtocol7Rules
 	ExtendLeaseClock
+	// RecordTickProgress changes no state. It tells replicas that restart how much time has elapsed since the latest tick.
+	RecordTickProgress
 )
 
 // IsJobCommand reports whether only a leader job may issue commands of this kind.
@@ -66,8 +69,10 @@ type Command struct {
 	hasAttemptField bool
 	attemptLimit    uint16 // SubmitLimitedTask
 	renewalIndex    uint64 // RegisterWorker: the worker's renewal index at which Capacity may replace another
-	clock           uint64 // AdvanceLeaseClock, or a command with hasLeaseClock
+	clock           uint64 // AdvanceLeaseClock, RecordTickProgress, or a command with hasLeaseClock
 	items           []byte // (worker, renewal index) pairs of ExpireWorkers, or (task, worker) pairs of AssignTasks
+
+	progress time.Duration // RecordTickProgress
 }
 
 // AppendRegisterWorker appends a command that adds worker, or renews its lease if it exists with that capacity.
@@ -155,6 +160,8 @@ func DecodeCommand(data []byte) (Command, error) {
 		err = command.decodeLifecycleFields(&reader)
 	case AdvanceLeaseClock:
 		command.JobTerm, command.clock = reader.readNumber(), reader.readNumber()
+	case RecordTickProgress:
+		command.JobTerm, command.clock, command.progress = reader.readNumber(), reader.readNumber(), time.Duration(reader.readNumber())
 	case EnablePreconditions, EnableProtocol7Rules:
 		command.JobTerm = reader.readNumber()
 	case ExtendLeaseClock:

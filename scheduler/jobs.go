@@ -129,10 +129,16 @@ func (m *StateMachine) planLeaseCommand(term uint64, tickInterval time.Duration)
 	if command != nil || !m.state.needsClock() {
 		return command, 0
 	}
-	if delay := tickInterval - time.Since(m.tickAppliedAt); delay > 0 {
+	switch progress, delay := m.interval.Plan(tickInterval); {
+	case delay > 0:
 		return nil, delay
+	case progress == 0:
+		return AppendAdvanceLeaseClock(nil, term, m.state.clock+1), 0
+	case m.state.hasProtocol7Rules:
+		return appendNumbers(appendJobHeader(nil, RecordTickProgress, term), m.state.clock+1, uint64(progress)), 0
+	default: // an earlier release could not decode the record
+		return nil, tickInterval - progress
 	}
-	return AppendAdvanceLeaseClock(nil, term, m.state.clock+1), 0
 }
 
 // planAssignments distributes the oldest pending tasks round-robin over the workers with free capacity. Its cost

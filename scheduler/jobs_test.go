@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 // termChecker verifies that each job command is in the log at the term of the job that issued it.
@@ -150,4 +152,30 @@ func TestGroupBecomesIdleAfterCollection(t *testing.T) {
 	if clock := shard.State.GetSummary().LeaseClock; clock > summary.LeaseClock+ticksPerLease+1 {
 		t.Fatalf("the lease clock of an empty group advanced from %d to %d", summary.LeaseClock, clock)
 	}
+}
+
+// See journal/bugs/timer-never-fires.md.
+func TestWorkerExpiresWhileHostsRestartInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const leaseDuration = ticksPerLease * 4 * time.Second
+		c := termrafttest.NewCluster(t, termrafttest.Config[*StateMachine]{
+			NewStateMachine: NewStateMachine,
+			NewJobs:         func(m *StateMachine) []termraft.Job { return m.NewJobs(leaseDuration) },
+		})
+		c.Propose(testGroup, enableProtocol7Command)
+		registeredAt := time.Now()
+		c.Propose(testGroup, AppendRegisterWorker(nil, "dead", 1))
+		for index := termraft.HostID(0); time.Since(registeredAt) < 3*leaseDuration; index++ {
+			c.WaitForReplicas(testGroup)
+			if _, exists := c.GetStateMachine(c.WaitForLeader(testGroup), testGroup).GetWorker("dead"); !exists {
+				if lifetime := time.Since(registeredAt); lifetime < leaseDuration {
+					t.Errorf("the worker has expired after %v, expected at least %v", lifetime, leaseDuration)
+				}
+				return
+			}
+			c.RestartHost(index%3 + 1)
+			time.Sleep(time.Second)
+		}
+		t.Errorf("the worker has not expired after %v, with a lease of %v", time.Since(registeredAt), leaseDuration)
+	})
 }

@@ -6,7 +6,8 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/tick"
 )
 
 // A group writes attemptSnapshotVersion only after EnablePreconditions, so that a rollback can read its snapshots until
@@ -141,7 +142,7 @@ func (m *StateMachine) Restore(input io.Reader) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.state, m.tickAppliedAt = restored, time.Now()
+	m.state, m.interval = restored, tick.NewInterval()
 	m.publishLeaseClock()
 	return nil
 }

@@ -264,6 +264,33 @@ func (s *state) advanceClock(clock uint64) {
 		s.tasks.remove(&s.finishedTasks, taskSlot)
 		s.extendClock(1)
 	}
+	s.shrinkArenas()
+}
+
+// shrinkArenas rebuilds the arenas and their maps once over three quarters of their slots are free. It changes slots, but no order.
+func (s *state) shrinkArenas() {
+	if len(s.workers.freeSlots)+len(s.tasks.freeSlots) <= 3*(len(s.workerSlots)+len(s.taskSlots)) {
+		return
+	}
+	old := *s
+	s.workers, s.tasks, s.available = arena[workerRecord]{}, arena[taskRecord]{}, arena[slot]{}
+	s.renewalOrder, s.pendingTasks, s.finishedTasks, s.availableOrder = list{}, list{}, list{}, list{}
+	s.workerSlots, s.taskSlots = make(map[string]slot, len(old.workerSlots)), make(map[string]slot, len(old.taskSlots))
+	copyTasks := func(source list, target *list) {
+		for _, task := range old.tasks.iterate(source) {
+			s.taskSlots[task.id] = s.tasks.insert(target, *task)
+		}
+	}
+	for _, worker := range old.workers.iterate(old.renewalOrder) {
+		record := s.workers.get(s.insertWorker(*worker))
+		record.tasks, record.availableSlot = list{}, 0
+		copyTasks(worker.tasks, &record.tasks)
+	}
+	copyTasks(old.pendingTasks, &s.pendingTasks)
+	copyTasks(old.finishedTasks, &s.finishedTasks)
+	for _, workerSlot := range old.available.iterate(old.availableOrder) {
+		s.updateAvailability(s.workerSlots[old.workers.get(*workerSlot).id])
+	}
 }
 
 // haveLeasesElapsed reports whether at least leaseCount lease durations have passed since an event at startClock. The

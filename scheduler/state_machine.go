@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/tick"
 )
 
 // TaskState is the stage of a task's life cycle.
@@ -85,9 +85,8 @@ type Summary struct {
 type StateMachine struct {
 	mutex sync.Mutex
 	state state
-	// tickAppliedAt is when this replica learned the current value of the lease clock. It is not replicated and does
-	// not influence Apply. Followers maintain it too, so a new leader continues the interval instead of restarting it.
-	tickAppliedAt time.Time
+	// interval is maintained by followers too, so a new leader continues it instead of restarting it.
+	interval tick.Interval
 	// encodedClock lets each reply carry the lease clock without a lock or an allocation.
 	encodedClock atomic.Pointer[[]byte]
 	// isClockStopping is the result of state.isClockStopping, for the same purpose.
@@ -101,7 +100,7 @@ type StateMachine struct {
 // NewStateMachine returns a state machine without workers or tasks.
 func NewStateMachine() *StateMachine {
 	m := &StateMachine{
-		state: newState(), tickAppliedAt: time.Now(), leaseJobSignal: newSignal(), reconcilerSignal: newSignal(),
+		state: newState(), interval: tick.NewInterval(), leaseJobSignal: newSignal(), reconcilerSignal: newSignal(),
 	}
 	m.publishLeaseClock()
 	return m
@@ -138,7 +137,9 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 	m.state.entry.Data = nil
 	code := m.state.applyCommand(&command, entry.Index)
 	if m.state.clock != previousClock {
-		m.tickAppliedAt = time.Now()
+		m.interval.Restart()
+	} else if command.Kind == RecordTickProgress && command.clock == previousClock+1 {
+		m.interval.ApplyProgress(command.progress)
 	}
 	if m.state.getLeaseClock() != previousLeaseClock || m.state.hasPreconditions != m.hasPreconditions() ||
 		m.state.isClockStopping() != m.isClockStopping.Load() {

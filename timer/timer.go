@@ -12,13 +12,18 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/tick"
 )
 
 // retryDelay follows a tick that was refused or has timed out.
 const retryDelay = 20 * time.Millisecond
 
+// A tick is the next value of the clock. A record of progress adds the nanoseconds since the latest tick, and release 0.5.0
+// ignores it as malformed.
+const tickBytes, progressBytes = 8, 16
+
 // Table is a part of a state machine's state, and belongs in its snapshots. Only Apply and Restore may change it. It is safe for
-// concurrent use. A tick costs only the timers that it fires.
+// concurrent use. A tick costs only the timers that it fires. Restore must decode into the existing table, because the job keeps it.
 type Table struct {
 	mutex sync.Mutex
 	clock uint64
@@ -26,16 +31,15 @@ type Table struct {
 	deadlines      map[string]uint64
 	keysByDeadline map[uint64]map[string]struct{}
 
-	// tickAppliedAt is local to this replica: it decides when a tick is proposed, never what Apply does.
-	tickAppliedAt time.Time
-	wakeJob       chan struct{}
+	interval tick.Interval
+	wakeJob  chan struct{}
 }
 
 // NewTable returns a table without timers.
 func NewTable() *Table {
 	return &Table{
 		deadlines: map[string]uint64{}, keysByDeadline: map[uint64]map[string]struct{}{},
-		tickAppliedAt: time.Now(), wakeJob: make(chan struct{}, 1),
+		interval: tick.NewInterval(), wakeJob: make(chan struct{}, 1),
 	}
 }
 
@@ -86,15 +90,20 @@ func (t *Table) HasTimer(key string) bool {
 }
 
 // ApplyTick takes what follows the prefix in a command of the job. It removes the timers that fire, and returns their keys in
-// ascending order. A duplicate or malformed tick has no effect. Do not let clients propose ticks.
+// ascending order. A duplicate or malformed tick has no effect. Neither has a record of the time since the latest tick, which the job
+// proposes after its host has started. Do not let clients propose ticks.
 func (t *Table) ApplyTick(tick []byte) (firedKeys []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(tick) != 8 || binary.BigEndian.Uint64(tick) != t.clock+1 {
+	if len(tick) != tickBytes && len(tick) != progressBytes || binary.BigEndian.Uint64(tick) != t.clock+1 {
+		return nil
+	}
+	if len(tick) == progressBytes {
+		t.interval.ApplyProgress(time.Duration(binary.BigEndian.Uint64(tick[tickBytes:])))
 		return nil
 	}
 	t.clock++
-	t.tickAppliedAt = time.Now()
+	t.interval.Restart()
 	firedKeys = slices.Sorted(maps.Keys(t.keysByDeadline[t.clock]))
 	for _, key := range firedKeys {
 		t.removeTimer(key)
@@ -108,11 +117,16 @@ func (t *Table) NewJob(interval time.Duration, commandPrefix string) termraft.Jo
 	return termraft.Job{Name: "timers", Run: func(ctx context.Context, term *termraft.Term) error {
 		for ctx.Err() == nil {
 			t.mutex.Lock()
-			isIdle, nextClock, delay := len(t.deadlines) == 0, t.clock+1, interval-time.Since(t.tickAppliedAt)
+			isIdle, nextClock := len(t.deadlines) == 0, t.clock+1
+			progress, delay := t.interval.Plan(interval)
 			t.mutex.Unlock()
-			if !isIdle && delay <= 0 {
+			if !isIdle && delay == 0 {
+				command := binary.BigEndian.AppendUint64([]byte(commandPrefix), nextClock)
+				if progress > 0 {
+					command = binary.BigEndian.AppendUint64(command, uint64(progress))
+				}
 				// After an error it plans again. Returning that would hand leadership over, which adds elections to an overload.
-				_, _ = term.Propose(ctx, binary.BigEndian.AppendUint64([]byte(commandPrefix), nextClock))
+				_, _ = term.Propose(ctx, command)
 				delay = min(retryDelay, interval)
 			}
 			var timeout <-chan time.Time
@@ -142,7 +156,8 @@ func (t *Table) MarshalBinary() ([]byte, error) {
 
 var errMalformed = errors.New("timer: the data is not a whole result of Table.MarshalBinary")
 
-// UnmarshalBinary implements [encoding.BinaryUnmarshaler], for a table from NewTable. After an error the table is unchanged.
+// UnmarshalBinary implements [encoding.BinaryUnmarshaler], for a table from NewTable. It replaces all timers, so call it on
+// the table whose job the group runs. After an error the table is unchanged.
 func (t *Table) UnmarshalBinary(data []byte) error {
 	isValid := true
 	readNumber := func() uint64 {
@@ -165,7 +180,7 @@ func (t *Table) UnmarshalBinary(data []byte) error {
 	defer t.mutex.Unlock()
 	clear(t.deadlines)
 	clear(t.keysByDeadline)
-	t.clock, t.tickAppliedAt = clock, time.Now()
+	t.clock, t.interval = clock, tick.NewInterval()
 	for key, deadline := range deadlines {
 		t.setDeadline(key, deadline)
 	}

@@ -5,5 +5,7 @@
   lease, all committed in 4 to 7 s.
 - **Cause:** `clientCall` adds the lease clock before the command waits in the client's window. It is stale when it commits, and its
   repetition waits behind the same backlog.
-- **Fix:** None yet, and none was tried. The clock should be added when the command is sent.
-- **Test:** `TestBurstOfSubmitsCommitsWithAShortLease` is expected to fail: 352 of its 400 submits do. It passes with a lease of 20 s.
+- **Fix:** A command gets the latest clock when it leaves the window's queue, through `remote.Request.UpdateData`. No attempt has been sent by then.
+  A second queue in the scheduler's client was rejected: it would repeat the window, and let reads overtake commands.
+- **Cost:** An allocation for each command other than a renewal, and a copy of a queued one if the clock has advanced.
+- **Test:** `TestBurstOfSubmitsCommitsWithAShortLease` fails without the fix: 352 of its 400 submits do.

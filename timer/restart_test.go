@@ -73,17 +73,15 @@ func hasTimer(c *termrafttest.Cluster[*timerMachine]) bool {
 // See journal/bugs/timer-never-fires.md.
 func TestTimerFiresWhileHostsRestartInTurn(t *testing.T) {
 	const restartCount = 24
-	knownissue.ExpectFailure(t, "the timer has not fired", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c := startClusterWithTimer(t, false)
-			for index := range termraft.HostID(restartCount) {
-				c.RestartHost(index%3 + 1)
-				time.Sleep(time.Second)
-			}
-			if hasTimer(c) {
-				t.Errorf("the timer has not fired after %d restarts, one a second, expected it after %v", restartCount, 2*tickInterval)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithTimer(t, false)
+		for index := range termraft.HostID(restartCount) {
+			c.RestartHost(index%3 + 1)
+			time.Sleep(time.Second)
+		}
+		if hasTimer(c) {
+			t.Errorf("the timer has not fired after %d restarts, one a second, expected it after %v", restartCount, 2*tickInterval)
+		}
 	})
 }
 
@@ -102,5 +100,26 @@ func TestTimerFiresAfterRestoreHasReplacedItsTable(t *testing.T) {
 				t.Errorf("the timer has not fired %v after the last restart, expected it within %v", 5*tickInterval, 2*tickInterval)
 			}
 		})
+	})
+}
+
+// Records of progress must not shorten a timer, however often they are replayed.
+func TestRestartsDoNotFireATimerEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithTimer(t, false)
+		c.WaitUntil("the first timer has fired", func() bool { return !hasTimer(c) })
+		time.Sleep(tickInterval)
+		setAt := time.Now()
+		c.Propose(1, []byte(testKey))
+		for index := termraft.HostID(0); hasTimer(c); index++ {
+			if time.Since(setAt) > 10*tickInterval {
+				t.Fatalf("the timer has not fired after %v", time.Since(setAt))
+			}
+			c.RestartHost(index%3 + 1)
+			time.Sleep(tickInterval / 10)
+		}
+		if elapsed := time.Since(setAt); elapsed < tickInterval {
+			t.Errorf("the timer has fired after %v, expected at least %v", elapsed, tickInterval)
+		}
 	})
 }
