@@ -22,3 +22,9 @@ The growth ends after about 110 s, when the first finished tasks reach `Finished
 
 The check then allowed 64 MiB a host. The mean growth of a host was 10 MiB in the soak and in `large-entries`, 8 in `lorimer-faults`, and 25 in
 `overload`. The allowance was [lowered later](fleet-complete-run.md#the-check-for-leaks), once the other scenarios were measured.
+
+## The schedulers' state
+
+The cell's runs failed the check mostly for their finished tasks, which stay for ten leases. The check now subtracts the heap of copies of the schedulers, restored
+from snapshots. So it still counts what a scheduler keeps beyond its replicated state, such as [the free slots of its arenas](bugs/scheduler-keeps-its-peak-memory.md).
+A constant for each task was rejected: too low a value leaves the failure, and too high a one hides a leak.

@@ -64,18 +64,17 @@ func (n *node) addDriverProgress(progress *Progress) {
 }
 
 func (h *host) takeSample(stage report.Stage) *report.Sample {
+	heapBytes := readLiveHeap()
 	if stage != report.StageRunning {
-		// The second collection frees what the first moved to the victim caches of sync.Pool.
-		runtime.GC()
-		runtime.GC()
+		heapBytes = measureLiveHeap()
 	}
-	values := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/sched/threads/total:threads"}}
+	values := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
 	metrics.Read(values)
 	usage, stats := readUsage(), h.raft.Stats()
 	sample := &report.Sample{
 		Host: h.Host, Incarnation: h.Incarnation, Time: history.Now(), Stage: stage,
 		Goroutines: int64(runtime.NumGoroutine()), Descriptors: countDescriptors(),
-		HeapBytes: int64(values[0].Value.Uint64()), Threads: int64(values[1].Value.Uint64()),
+		HeapBytes: heapBytes, Threads: int64(values[0].Value.Uint64()),
 		DiskBytes: measureDiskUse(h.DataDirectory) + measureDiskUse(h.GetDatabaseDirectory()), RSSBytes: readPeakRSS(usage),
 		CPU: getCPUTime(usage), LeaderChanges: int64(stats.LeaderChanges), Leaders: int64(stats.Leaders),
 	}
@@ -90,6 +89,11 @@ func (h *host) takeSample(stage report.Stage) *report.Sample {
 	eventBytes, err := release.GetEventBytes(h.raft)
 	if sample.Caches.HeapBytes += eventBytes; err != nil {
 		h.sendViolation("P4", fmt.Sprintf("host %d: %v", h.Host, err))
+	}
+	if stage != report.StageRunning {
+		if sample.StateBytes, err = measureStateBytes(h.listSchedulerStates()); err != nil {
+			h.sendViolation("scheduler", fmt.Sprintf("host %d cannot copy its state: %v", h.Host, err))
+		}
 	}
 	return sample
 }

@@ -123,6 +123,8 @@ func TestP4IdleGrowth(t *testing.T) {
 		{"threads", func(s *Sample) { s.Threads = 2000 }},
 		{"descriptors", func(s *Sample) { s.Descriptors = 17 }},
 		{"", func(s *Sample) { s.HeapBytes, s.Caches.HeapBytes = 92<<20, 80<<20 }},
+		{"", func(s *Sample) { s.HeapBytes, s.StateBytes = 92<<20, 80<<20 }},
+		{"heap", func(s *Sample) { s.HeapBytes, s.StateBytes = 93<<20, 80<<20 }},
 		{"heap", func(s *Sample) { s.HeapBytes = 13 << 20 }},
 		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 17<<20, 32<<20 }},
 		{"heap", func(s *Sample) { s.HeapBytes, s.DiskBytes = 57<<20, 8<<30 }},

@@ -35,6 +35,8 @@ type Sample struct {
 	// PlannedSockets counts the open sockets, but no more than the placement calls for.
 	PlannedSockets int64
 	Caches         CacheUsage `json:",omitzero"`
+	// StateBytes is the part of HeapBytes that the schedulers' workers and tasks need. It is 0 under load.
+	StateBytes int64 `json:",omitzero"`
 
 	CPU           time.Duration // since the process started
 	LeaderChanges int64         // elections won since the process started
@@ -91,7 +93,7 @@ var growthLimits = []growthLimit{
 	// The runtime starts up to one thread for each core, and one for each blocked system call, and never ends them.
 	{"threads", func(s Sample) int64 { return s.Threads }, 16 + int64(runtime.NumCPU()), 16, 0, 0},
 	{"descriptors", func(s Sample) int64 { return s.Descriptors - s.Caches.Descriptors }, 16, 16, 0, 1},
-	{heapName, func(s Sample) int64 { return max(0, s.HeapBytes-s.Caches.HeapBytes) }, 4 << 20, 16 << 20, 0, 0},
+	{heapName, func(s Sample) int64 { return max(0, s.HeapBytes-s.Caches.HeapBytes-s.StateBytes) }, 4 << 20, 16 << 20, 0, 0},
 	// Load adds log segments until recycling begins, so idle samples are not comparable.
 	{"disk bytes", func(s Sample) int64 { return s.DiskBytes }, -1, 128 << 20, 0, 0},
 }
