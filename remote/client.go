@@ -74,7 +74,7 @@ type Client struct {
 	contacts           []*endpoint // the seeds, which receive only lookups, and the endpoints that have an address
 	routes             map[termraft.GroupID]*route
 	connections        map[*clientConnection]struct{}
-	retries            retryQueue
+	retries            retryQueue  // by the end of the backoff
 	expired            []*call     // past their RetryTimeout, and not yet failed
 	retryTimer         *time.Timer // fires when the first of retries is due, and while there are expired calls
 	blockedRoutes      []*route    // those with blocked calls

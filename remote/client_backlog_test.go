@@ -153,3 +153,47 @@ func TestWaitForALateReplyDoesNotDelayAFailover(t *testing.T) {
 		})
 	}
 }
+
+// limitPendingProposals refuses the proposals beyond limit that wait for their commit. It commits each other one after getLatency.
+func limitPendingProposals(limit int64, getLatency func() time.Duration) mockHost {
+	const replyDelay = 5 * time.Millisecond
+	var pendingCount atomic.Int64
+	return acceptSessions(func(conn net.Conn, reply wireReply) {
+		if pendingCount.Add(1) > limit {
+			pendingCount.Add(-1)
+			delayHost(2*replyDelay, failRequest(termraft.NotLeader, termraft.ErrOverloaded))(conn, reply)
+			return
+		}
+		time.AfterFunc(getLatency(), func() {
+			pendingCount.Add(-1)
+			delayHost(replyDelay, commitRequest)(conn, reply)
+		})
+	})
+}
+
+// The host can commit 1,600 proposals a second and is offered 1,000, so the backlog of its pause can be gone after 2 s.
+func TestBacklogOfAPauseDrainsThroughRefusals(t *testing.T) {
+	const pendingLimit, commitLatency, pauseDuration, loadDuration = 56, 35 * time.Millisecond, time.Second, 6 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		pausedAt := time.Now().Add(time.Second)
+		client, _, _ := newMockClient(t, ClientConfig{}, limitPendingProposals(pendingLimit, func() time.Duration {
+			if time.Now().Before(pausedAt) {
+				return commitLatency
+			}
+			return commitLatency + max(time.Until(pausedAt.Add(pauseDuration)), 0)
+		}))
+		var unfinishedCount atomic.Int64
+		for range loadDuration / time.Millisecond {
+			unfinishedCount.Add(1)
+			client.Send(Request{Group: testGroup}, func(response Response) {
+				if response.Err == nil {
+					unfinishedCount.Add(-1)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if count := unfinishedCount.Load(); count > pendingLimit {
+			t.Errorf("%d proposals have not committed after %v of load, expected at most %d", count, loadDuration, pendingLimit)
+		}
+	})
+}

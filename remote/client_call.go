@@ -40,11 +40,10 @@ type call struct {
 	awaitsEarlierAttempts bool
 	// isActive says that the call has been given a slot in its route's window.
 	isActive, isDone bool
-	// While the call is in Client.retries, its next attempt is due at retryAt and avoids the endpoint excluded.
-	retryAt  time.Time
+	// excluded is the endpoint that the call's retry avoids.
 	excluded *endpoint
-	// deferralCount counts the retries that the group's budget has put off.
-	deferralCount int
+	// retryCount counts the retries that have ended a backoff, and deferralCount those that the group's budget has put off.
+	retryCount, deferralCount int
 	// What the failed attempts showed: Committed outranks Unknown, which outranks NotLeader.
 	outcome     termraft.Outcome
 	index, term uint64
@@ -281,6 +280,9 @@ func (c *Client) endAttempt(source *endpoint, attempt pendingAttempt, reply *wir
 		}
 	}
 	if reply.isFromService() {
+		if call.opcode.isProposal() && attempt.number == call.attemptCount {
+			c.resendRefusedCall(call.getSlots(), now)
+		}
 		c.resolveCall(call)
 	}
 	if reply.Err == nil {

@@ -116,7 +116,7 @@ func TestNoRetryStartsAfterAPauseBeyondRetryTimeout(t *testing.T) {
 		synctest.Wait()
 		// To the call that waits for its retry, this is a pause of the process.
 		client.mutex.Lock()
-		client.retries[0].startedAt = time.Now().Add(-2 * client.config.RetryTimeout)
+		client.retries[0].call.startedAt = time.Now().Add(-2 * client.config.RetryTimeout)
 		client.mutex.Unlock()
 		pending.Wait()
 		synctest.Wait()

@@ -20,15 +20,24 @@ const (
 	maxBacklogAttempts = 4096
 )
 
-// retryQueue is a heap of calls by retryAt. A call that ends meanwhile stays in it until it is due.
-type retryQueue []*call
+// queuedRetry is the next attempt of call, from when call.retryCount was retryCount.
+type queuedRetry struct {
+	call       *call
+	retryCount int
+	sortKey    time.Time
+}
+
+func (r queuedRetry) isObsolete() bool { return r.call.isDone || r.call.retryCount != r.retryCount }
+
+// retryQueue is a heap by sortKey. An obsolete element stays in it until it is the first.
+type retryQueue []queuedRetry
 
 func (q retryQueue) Len() int           { return len(q) }
-func (q retryQueue) Less(i, j int) bool { return q[i].retryAt.Before(q[j].retryAt) }
+func (q retryQueue) Less(i, j int) bool { return q[i].sortKey.Before(q[j].sortKey) }
 func (q retryQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
 
 func (q *retryQueue) Push(element any) {
-	added, _ := element.(*call)
+	added, _ := element.(queuedRetry)
 	*q = append(*q, added)
 }
 
@@ -37,6 +46,16 @@ func (q *retryQueue) Pop() any {
 	removed := (*q)[last]
 	*q = slices.Delete(*q, last, last+1)
 	return removed
+}
+
+// dropObsoleteRetries leaves q nil, or with a first element that is not obsolete.
+func (q *retryQueue) dropObsoleteRetries() {
+	for len(*q) > 0 && (*q)[0].isObsolete() {
+		heap.Pop(q)
+	}
+	if len(*q) == 0 {
+		*q = nil
+	}
 }
 
 // dispatchCall starts an attempt, or blocks call until a replica accepts connections. A blocked call costs nothing, so
@@ -85,6 +104,31 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	}
 	call.excluded = failed
 	c.scheduleRetry(call, now)
+	if failed == nil && call.opcode.isProposal() && len(call.request.Data) <= chunkBytes {
+		heap.Push(&call.getSlots().refused, queuedRetry{call, call.retryCount, call.startedAt})
+	}
+}
+
+// resendRefusedCall follows the commit of a proposal of w, which has made room on its host. It ends the backoff of the oldest
+// proposal that was refused for overload. Newer calls would otherwise take that room, until the oldest one had stalled the
+// window of their session, and then arrive in a burst that is refused in turn.
+func (c *Client) resendRefusedCall(w *slots, now time.Time) {
+	for w.refused.dropObsoleteRetries(); w.refused != nil; w.refused.dropObsoleteRetries() {
+		oldest := w.refused[0].call
+		if now.Sub(oldest.startedAt) >= c.config.RetryTimeout {
+			heap.Pop(&w.refused)
+			continue
+		}
+		if c.reserveRetry(oldest.route, now) {
+			c.sendRetry(oldest, now)
+		}
+		return
+	}
+}
+
+func (c *Client) sendRetry(call *call, now time.Time) {
+	call.retryCount++
+	c.dispatchCall(call, call.excluded, now)
 }
 
 // endRetries fails call with the error of its last attempt. RetryTimeout bounds only the start of attempts, so after it a
@@ -125,8 +169,8 @@ func (c *Client) scheduleRetry(call *call, now time.Time) {
 	}
 	delay = min(delay<<min(call.attemptCount+call.deferralCount-1, 8), c.config.ElectionTimeout)
 	delay = min(delay/2+rand.N(delay/2), c.config.RetryTimeout-now.Sub(call.startedAt))
-	call.retryAt = now.Add(delay)
-	if heap.Push(&c.retries, call); c.retries[0] == call && len(c.expired) == 0 {
+	retry := queuedRetry{call, call.retryCount, now.Add(delay)}
+	if heap.Push(&c.retries, retry); c.retries[0] == retry && len(c.expired) == 0 {
 		c.retryTimer.Reset(delay)
 	}
 }
@@ -162,13 +206,14 @@ func (c *Client) handleRetryTimer() {
 
 func (c *Client) sendDueRetries() {
 	now := time.Now()
-	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].retryAt.After(now); count++ {
-		switch due, _ := heap.Pop(&c.retries).(*call); {
-		case due.isDone, c.failIfGroupMissing(due):
+	for count := 0; count < maxCallsPerLock && len(c.retries) > 0 && !c.retries[0].sortKey.After(now); count++ {
+		retry, _ := heap.Pop(&c.retries).(queuedRetry)
+		switch due := retry.call; {
+		case retry.isObsolete(), c.failIfGroupMissing(due):
 		case now.Sub(due.startedAt) >= c.config.RetryTimeout:
 			c.endRetries(due, now)
 		case c.reserveRetry(due.route, now):
-			c.dispatchCall(due, due.excluded, now)
+			c.sendRetry(due, now)
 		default:
 			if isMisrouted(due.lastErr) {
 				c.locateGroup(due.route, nil, now)
@@ -176,11 +221,12 @@ func (c *Client) sendDueRetries() {
 			due.deferralCount++
 			c.scheduleRetry(due, now)
 		}
+		retry.call.getSlots().refused.dropObsoleteRetries()
 	}
 	if len(c.retries) == 0 {
 		c.retries = nil
 	} else {
-		c.retryTimer.Reset(c.retries[0].retryAt.Sub(now))
+		c.retryTimer.Reset(c.retries[0].sortKey.Sub(now))
 	}
 }
 
@@ -229,12 +275,16 @@ func (c *Client) releaseBlockedCall(route *route, now time.Time) bool {
 
 // failWaitingCalls ends the calls that wait for a retry, for a session, for a connection or for their expiry.
 func (c *Client) failWaitingCalls() {
+	var calls []*call
+	for _, retry := range c.retries {
+		calls = append(calls, retry.call)
+	}
 	for _, route := range c.routes {
-		c.retries = append(append(c.retries, route.blocked...), route.sequencer.waiting...)
+		calls = append(append(calls, route.blocked...), route.sequencer.waiting...)
 		route.blocked = nil
 		route.sequencer.waiting = nil
 	}
-	for _, waiting := range append(c.retries, c.expired...) {
+	for _, waiting := range append(calls, c.expired...) {
 		c.failCall(waiting, ErrClientClosed)
 	}
 	c.retries, c.blockedRoutes, c.expired = nil, nil, nil

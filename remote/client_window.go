@@ -22,6 +22,8 @@ type slots struct {
 	// activeCount counts the calls that have left queued and are not done. A call keeps its slot between its attempts.
 	activeCount int
 	queued      []*call
+	// refused holds, by startedAt, the small proposals that are in Client.retries after a refusal for overload.
+	refused retryQueue
 }
 
 // window limits the load that the client puts on one group.
