@@ -101,7 +101,7 @@ func (g *Group) OpenEventWatcher(keys KeySet, after Cursor, notify func()) (*Eve
 }
 
 // ReadEvents appends the events that are ready, until their size has reached maxBytes. An event counts as its key, its data
-// and 80 bytes. It waits only for a [StateIterator]. An error is final, and comes without events. The watcher never starts over
+// and 80 bytes. It does not wait for the state machine. An error is final, and comes without events. The watcher never starts over
 // by itself: after [ErrCompacted] or [ErrUnknownPosition], try another replica, or open one with the zero Cursor.
 func (w *EventWatcher) ReadEvents(events []Event, maxBytes int) ([]Event, error) {
 	count := len(events)
@@ -116,6 +116,10 @@ func (w *EventWatcher) ReadEvents(events []Event, maxBytes int) ([]Event, error)
 // GetCursor returns the latest cursor that fits the events that ReadEvents has returned, or zero before [EventSynced]. It
 // advances with the events of other keys too, so it stays valid for longer than that of the last event.
 func (w *EventWatcher) GetCursor() Cursor { return Cursor(w.watcher.GetCursor()) }
+
+// HasUnreadState reports whether a part of the state is ready for ReadEvents, or ListState or OpenStateIterator is running for it. Such
+// a watch has no cursor, so a server should let it finish even if the replica falls behind, as it does during a slow ListState.
+func (w *EventWatcher) HasUnreadState() bool { return w.watcher.HasUnreadState() }
 
 // Close ends the watch. It may be called at any time, and waits for a call of the state machine for this watcher.
 func (w *EventWatcher) Close() { w.watcher.Close() }

@@ -26,6 +26,8 @@ type clientWatch struct {
 	// excluded has served the previous stream, and lacksEvents says that it has no longer had the next event.
 	excluded    *endpoint
 	lacksEvents bool
+	// longestYield is the most time that the caller has spent on one event of a state.
+	longestYield time.Duration
 }
 
 // WatchEvents is [termraft.Group.WatchEvents] on any replica of group. It continues on another one when that fails, is cut off or
@@ -107,6 +109,7 @@ func (w *clientWatch) openStream(ctx context.Context) (*watchStream, error) {
 // yieldEvents returns nil if yield has ended the watch.
 func (w *clientWatch) yieldEvents(ctx context.Context, stream *watchStream, yield func(termraft.Event, error) bool) error {
 	defer w.client.closeStream(stream)
+	w.client.startKeepAlive(stream)
 	for takenBytes := 0; ; {
 		payload, err := w.client.takePayload(ctx, stream)
 		for err == nil && len(payload) > 0 {
@@ -115,7 +118,7 @@ func (w *clientWatch) yieldEvents(ctx context.Context, stream *watchStream, yiel
 				return cmp.Or(err, ctx.Err())
 			}
 			stream.hasCursor.Store(event.Cursor != termraft.Cursor{})
-			if w.request.cursor = event.Cursor; event.Kind != eventProgress && !yield(event, nil) {
+			if w.request.cursor = event.Cursor; event.Kind != eventProgress && !w.yieldEvent(stream, event, yield) {
 				return nil
 			}
 			if event.Kind == termraft.EventSynced {
@@ -130,6 +133,19 @@ func (w *clientWatch) yieldEvents(ctx context.Context, stream *watchStream, yiel
 			return err
 		}
 	}
+}
+
+// yieldEvent lets the caller count as reading its state for twice as long as it has ever needed for an event of one.
+func (w *clientWatch) yieldEvent(stream *watchStream, event termraft.Event, yield func(termraft.Event, error) bool) bool {
+	if hasCursor(event.Kind) {
+		return yield(event, nil)
+	}
+	startedAt := time.Now()
+	stream.stalledAt.Store(new(startedAt.Add(2 * w.longestYield)))
+	defer stream.stalledAt.Store(nil)
+	needsMore := yield(event, nil)
+	w.longestYield = max(w.longestYield, time.Since(startedAt))
+	return needsMore
 }
 
 // needsReset reports whether call opens a watch that should stop looking for a replica with its next event.

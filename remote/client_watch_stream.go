@@ -32,6 +32,9 @@ type watchStream struct {
 	avoidsLeaderUntil time.Time
 	// hasCursor says that the caller has taken the whole state, which a move would otherwise restart.
 	hasCursor atomic.Bool
+	// stalledAt is when the caller counts as no longer reading its state. It is nil while the caller waits for an event.
+	stalledAt      atomic.Pointer[time.Time]
+	keepAliveTimer *time.Timer
 	// payloads holds the encoded events that the caller has not taken. The watch's window bounds them.
 	payloads   fifo.Queue[[]byte]
 	err        error // follows payloads
@@ -101,6 +104,9 @@ func (c *Client) closeStream(stream *watchStream) {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
 	stream.cancel(context.Canceled)
+	if stream.keepAliveTimer != nil {
+		stream.keepAliveTimer.Stop()
+	}
 	if connection := stream.connection; len(connection.streams) == 0 && c.ctx.Err() == nil {
 		now := time.Now()
 		connection.surplusCheckAt = now.Add(c.getIdleTimeout())
@@ -135,6 +141,30 @@ func (c *Client) sendCredit(stream *watchStream, size int) {
 	if stream.err == nil {
 		stream.connection.addRequest(&wireRequest{id: stream.id, opcode: opcodeAddCredit, data: binary.AppendUvarint(nil, uint64(size))})
 	}
+}
+
+// startKeepAlive sends a byte of credit in each keepAliveInterval while the caller reads the state of stream, or waits for it. A host
+// releases a state after chunkTimeout without credit, and a slow caller or link needs longer to earn the regular one.
+func (c *Client) startKeepAlive(stream *watchStream) {
+	const keepAliveInterval = chunkTimeout / 5
+	if stream.hasCursor.Load() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	stream.keepAliveTimer = time.AfterFunc(keepAliveInterval, func() {
+		if stream.hasCursor.Load() {
+			return
+		}
+		if stalledAt := stream.stalledAt.Load(); stalledAt == nil || time.Now().Before(*stalledAt) {
+			c.sendCredit(stream, 1)
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if stream.err == nil {
+			stream.keepAliveTimer.Reset(keepAliveInterval)
+		}
+	})
 }
 
 // checkSilence moves the watches of a connection whose heartbeats have stopped. It always looks twice, because a client that

@@ -81,7 +81,7 @@ func checkBrowserRequest(request *http.Request) error {
 }
 
 func (s *Server) addHTTPConnection(ctx context.Context, conn net.Conn) context.Context {
-	c := &httpConnection{serverConnection: serverConnection{server: s, callerID: newCallerID()}}
+	c := &httpConnection{serverConnection: serverConnection{server: s, conn: conn, callerID: newCallerID()}}
 	c.authorize = sync.OnceValue(func() (err error) {
 		defer s.recoverPanic(&err)
 		if err = s.options.Authorize(s.draining, conn); err == nil {

@@ -2,20 +2,23 @@ package remote
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
 	"time"
-	"unicode/utf8"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // httpHeartbeatsPerTimeout is the number of heartbeats of a stream in one election timeout.
 const httpHeartbeatsPerTimeout = 3
+
+// httpEventTimeout is the time in which a client must accept the next chunk of its stream. The host sees a client's progress only when
+// that has emptied a part of its socket's buffer, which takes a slow one minutes, and it cannot resume within the state or an event.
+const httpEventTimeout = 5 * time.Minute
 
 func (c *httpCall) parseWatch() (request watchRequest, err error) {
 	if c.query.Has("key") == c.query.Has("prefix") {
@@ -42,11 +45,15 @@ func (c *httpCall) streamEvents() error {
 	}
 	ctx, cancel := context.WithCancel(c.request.Context())
 	defer cancel()
-	defer context.AfterFunc(c.server.draining, cancel)()
+	defer context.AfterFunc(c.server.draining, func() {
+		_ = c.conn.SetWriteDeadline(time.Now().Add(chunkTimeout)) // a blocked write would delay the shutdown for httpEventTimeout
+		cancel()
+	})()
 	if err := replica.Group.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	stream := eventStream{httpCall: c, group: replica.Group, keys: request.keys}
+	listen.LimitUnsentBytes(c.conn)
+	stream := &eventStream{httpCall: c, group: replica.Group, keys: request.keys}
 	err = stream.sendEvents(ctx, request.cursor)
 	for errors.Is(err, termraft.ErrCompacted) || errors.Is(err, termraft.ErrUnknownPosition) {
 		err = stream.sendEvents(ctx, termraft.Cursor{})
@@ -54,7 +61,7 @@ func (c *httpCall) streamEvents() error {
 	if !stream.hasBegun {
 		return err
 	}
-	_ = stream.writeText(fmt.Appendf(nil, ": %q\n\n", err.Error())) // a comment; the client reconnects in any case
+	_, _ = fmt.Fprintf(stream, ": %q\n\n", err.Error()) // a comment; the client reconnects in any case
 	return nil
 }
 
@@ -75,7 +82,7 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 	heartbeats := time.NewTicker(s.server.electionTimeout / httpHeartbeatsPerTimeout)
 	defer heartbeats.Stop()
 	for {
-		var text []byte
+		encoder := eventEncoder{output: s}
 		select {
 		case <-ctx.Done():
 			return termraft.ErrClosed
@@ -83,18 +90,20 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 			var events []termraft.Event
 			events, err = watcher.ReadEvents(nil, flushBytes)
 			for i := range events {
-				text = appendServerSentEvent(text, &events[i])
+				encoder.encodeEvent(&events[i])
 			}
 		case <-heartbeats.C:
-			if err = s.checkDecommission(); err == nil {
-				err = s.server.sharedBarriers.checkFreshness(ctx, s.group, s.server.electionTimeout)
+			if err = s.checkDecommission(); err == nil && !watcher.HasUnreadState() {
+				if err = s.server.sharedBarriers.checkFreshness(ctx, s.group, s.server.electionTimeout); watcher.HasUnreadState() {
+					err = nil // its own listing may have delayed the barrier
+				}
 			}
-			if text = []byte(":\n\n"); watcher.GetCursor() != (termraft.Cursor{}) {
-				text = fmt.Appendf(nil, "id: %v\n\n", watcher.GetCursor())
+			if encoder.text = []byte(":\n\n"); watcher.GetCursor() != (termraft.Cursor{}) {
+				encoder.text = fmt.Appendf(nil, "id: %v\n\n", watcher.GetCursor())
 			}
 		}
-		if err == nil && len(text) > 0 {
-			err = s.writeText(text)
+		if err == nil {
+			err = encoder.flushText()
 		}
 		if err != nil {
 			return err
@@ -102,39 +111,24 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 	}
 }
 
-func (s *eventStream) writeText(text []byte) error {
+// Write implements io.Writer. It begins the response, and flushes it.
+func (s *eventStream) Write(text []byte) (int, error) {
 	if !s.hasBegun {
 		s.hasBegun = true
 		s.writer.Header().Set("Content-Type", "text/event-stream")
 		s.writer.Header().Set("X-Accel-Buffering", "no") // nginx would otherwise hold events back
 	}
 	if s.request.Method == http.MethodHead { // net/http discards its body, so no write would ever fail
-		return io.EOF
+		return 0, io.EOF
+	}
+	timeout := httpEventTimeout
+	if s.server.draining.Err() != nil {
+		timeout = chunkTimeout
 	}
 	controller := http.NewResponseController(s.writer)
-	extendDeadline := func() { _ = controller.SetWriteDeadline(time.Now().Add(chunkTimeout)) } // the write fails too
-	extendDeadline()
-	_, err := flushBuffer(s.writer, text, extendDeadline)
-	return errors.Join(err, controller.Flush())
-}
-
-// appendServerSentEvent gives an event without a cursor an empty id, which makes a client drop its Last-Event-ID.
-func appendServerSentEvent(text []byte, event *termraft.Event) []byte {
-	fields, id := map[string]any{}, ""
-	if event.Kind == termraft.EventState || event.Kind == termraft.EventChange {
-		for name, value := range map[string][]byte{"key": []byte(event.Key), "data": event.Data} {
-			if utf8.Valid(value) {
-				fields[name] = string(value)
-			} else {
-				fields[name+"_base64"] = value
-			}
-		}
-	}
-	if hasCursor(event.Kind) {
-		id = event.Cursor.String()
-	}
-	data, _ := json.Marshal(fields) // it holds only strings and bytes
-	return fmt.Appendf(text, "event: %v\nid: %s\ndata: %s\n\n", event.Kind, id, data)
+	_ = controller.SetWriteDeadline(time.Now().Add(timeout)) // the write fails too
+	count, err := s.writer.Write(text)
+	return count, errors.Join(err, controller.Flush())
 }
 
 // sharedBarriers lets the HTTP watches of a group share the read barriers that show their replica to be current.

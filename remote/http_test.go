@@ -170,13 +170,6 @@ func TestHTTPWatchResumesOnAnotherHost(t *testing.T) {
 	})
 }
 
-func TestServerSentEventKeepsAnyBytesInsideItsData(t *testing.T) {
-	actual := appendServerSentEvent(nil, &termraft.Event{Kind: termraft.EventState, Key: "a\n\nid: 1", Data: []byte{0xff}})
-	if expected := "event: state\nid: \ndata: " + `{"data_base64":"/w==","key":"a\n\nid: 1"}` + "\n\n"; string(actual) != expected {
-		t.Errorf("the event is %q, expected %q", actual, expected)
-	}
-}
-
 func TestHTTPFindsAGroupThatWasCreatedAfterADenial(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{ConfigureHost: publishHTTPAddress})

@@ -78,12 +78,13 @@ func hasCursor(kind termraft.EventKind) bool {
 	return kind != termraft.EventReset && kind != termraft.EventState
 }
 
-func appendEvent(buffer []byte, event *termraft.Event) []byte {
+// appendEventHeader appends what precedes the key and the data of event.
+func appendEventHeader(buffer []byte, event *termraft.Event) []byte {
 	buffer = appendNumbers(buffer, uint64(event.Kind), uint64(len(event.Key)), uint64(len(event.Data)))
 	if hasCursor(event.Kind) {
 		buffer = appendCursor(buffer, event.Cursor)
 	}
-	return append(append(buffer, event.Key...), event.Data...)
+	return buffer
 }
 
 // decodeEvent returns the first event in data, whose Data aliases that, and the rest.

@@ -1,7 +1,9 @@
 package remote
 
 import (
+	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,6 +29,7 @@ type serverWatch struct {
 	credit               int
 	isQueued, isReadable bool
 	endErr               error
+	staleErr             error         // ends the watch unless it is in its state, which is valid however stale the replica is
 	creditedAt           time.Duration // since the server's start
 	isSynced             bool
 
@@ -135,7 +138,12 @@ func (c *serverConnection) addWatchCredit(request *wireRequest) {
 type watchBuffers struct {
 	events          []termraft.Event
 	payload, frames []byte
+	// largeKey and largeData are the end of the last frame. They belong to an event that is too large to copy for each watcher.
+	largeKey  string
+	largeData []byte
 }
+
+func (b *watchBuffers) getLargeBytes() int { return len(b.largeKey) + len(b.largeData) }
 
 var watchBuffersPool = sync.Pool{New: func() any { return new(watchBuffers) }}
 
@@ -152,7 +160,7 @@ func (c *serverConnection) sendWatchEvents() {
 			return
 		}
 		for _, w := range queue {
-			if c.serveWatch(w, buffers); len(buffers.frames) >= flushBytes {
+			if c.serveWatch(w, buffers); len(buffers.frames)+buffers.getLargeBytes() >= flushBytes {
 				c.writeWatchFrames(buffers)
 			}
 		}
@@ -165,12 +173,39 @@ func (c *serverConnection) sendWatchEvents() {
 
 func (c *serverConnection) writeWatchFrames(buffers *watchBuffers) {
 	var err error
-	if len(buffers.frames) == 0 {
-		return
+	if buffers.getLargeBytes() > 0 {
+		err = c.writeLargeEvent(buffers)
+	} else if len(buffers.frames) > 0 {
+		buffers.frames, err = c.writeFrames(buffers.frames)
 	}
-	if buffers.frames, err = c.writeFrames(buffers.frames); err != nil {
+	if err != nil {
 		c.closeWithError(err)
 	}
+}
+
+// writeLargeEvent is writeFrames for frames that end in buffers.largeKey and largeData.
+func (c *serverConnection) writeLargeEvent(buffers *watchBuffers) error {
+	c.writeSlot <- struct{}{}
+	defer func() { <-c.writeSlot }()
+	defer func() { c.writtenAt.Store(int64(c.server.getUptime())) }()
+	output := bufio.NewWriterSize(chunkWriter{c}, chunkBytes)
+	_, _ = output.Write(buffers.frames) // Flush returns the errors
+	_, _ = output.WriteString(buffers.largeKey)
+	_, _ = output.Write(buffers.largeData)
+	buffers.frames, buffers.largeKey, buffers.largeData = buffers.frames[:0], "", nil
+	return output.Flush()
+}
+
+// chunkWriter gives each chunk its own deadline. Its user holds the connection's writeSlot.
+type chunkWriter struct{ connection *serverConnection }
+
+// Write implements io.Writer.
+func (w chunkWriter) Write(data []byte) (int, error) {
+	w.connection.extendWriteDeadline()
+	if _, err := flushBuffer(w.connection.stream, data, w.connection.extendWriteDeadline); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // serveWatch appends the next reply of w, if it has one, to buffers.frames.
@@ -178,13 +213,17 @@ func (c *serverConnection) serveWatch(w *serverWatch, buffers *watchBuffers) {
 	c.mutex.Lock()
 	credit, err, isRemoved := w.credit, w.endErr, c.watches.byID[w.id] != w
 	mayRead := w.isReadable && credit > 0
-	w.isQueued, w.isReadable = false, w.isReadable && !mayRead
+	staleErr := w.staleErr
+	w.isQueued, w.isReadable, w.staleErr = false, w.isReadable && !mayRead, nil
 	c.mutex.Unlock()
 	if isRemoved {
 		return
 	}
 	reply := wireReply{id: w.id, opcode: opcodeWatch, leader: w.leader, Reply: Reply{Outcome: termraft.Committed}}
 	isFirstReply := w.watcher == nil
+	if staleErr != nil && (isFirstReply || !w.watcher.HasUnreadState()) {
+		err = cmp.Or(err, staleErr)
+	}
 	// A client must not get events after its host has been decommissioned.
 	if err = cmp.Or(err, c.checkDecommission()); err == nil && isFirstReply {
 		w.watcher, err = w.group.OpenEventWatcher(w.request.keys, w.request.cursor, w.markReadable)
@@ -200,11 +239,15 @@ func (c *serverConnection) serveWatch(w *serverWatch, buffers *watchBuffers) {
 		reply.Reply = newFailure(termraft.NotLeader, classifyWatchError(err))
 	}
 	if err != nil || isFirstReply || len(reply.Value.Data) > 0 {
+		start := len(buffers.frames)
 		buffers.frames = appendReply(buffers.frames, &reply)
+		header := buffers.frames[start:]
+		binary.LittleEndian.PutUint32(header, uint32(len(header)-frameHeaderBytes+buffers.getLargeBytes()))
 	}
 }
 
-// encodeEvents returns the next events, or else the progress of the cursor, if there is any. The result aliases buffers.
+// encodeEvents returns the next events, or else the progress of the cursor, if there is any. The result aliases buffers,
+// and continues in their largeKey and largeData.
 func (w *serverWatch) encodeEvents(maxBytes int, buffers *watchBuffers) (payload []byte, err error) {
 	events := buffers.events[:0]
 	if maxBytes > 0 {
@@ -220,18 +263,22 @@ func (w *serverWatch) encodeEvents(maxBytes int, buffers *watchBuffers) (payload
 	payload = buffers.payload[:0]
 	size := 0
 	for i := range events {
-		if event := &events[i]; len(event.Key)+len(event.Data) > MaxRequestBytes {
-			err = fmt.Errorf("%w: an event of key %.100q has %d bytes, expected at most %d",
-				termraft.ErrTooLarge, event.Key, len(event.Key)+len(event.Data), MaxRequestBytes)
+		event := &events[i]
+		eventBytes := len(event.Key) + len(event.Data)
+		if eventBytes > MaxRequestBytes {
+			err = fmt.Errorf("%w: an event of key %.100q has %d bytes, expected at most %d", termraft.ErrTooLarge, event.Key, eventBytes, MaxRequestBytes)
 			break
 		}
-		payload, w.request.cursor = appendEvent(payload, &events[i]), events[i].Cursor
-		size += getEventSize(&events[i])
+		payload, w.request.cursor = appendEventHeader(payload, event), event.Cursor
+		if eventBytes >= flushBytes { // it has exhausted maxBytes, so it is the last
+			buffers.largeKey, buffers.largeData = event.Key, event.Data
+		} else {
+			payload = append(append(payload, event.Key...), event.Data...)
+		}
+		size += getEventSize(event)
 	}
 	clear(events)
-	if buffers.events = events; cap(payload) <= 4*flushBytes {
-		buffers.payload = payload
-	}
+	buffers.events, buffers.payload = events, payload
 	w.connection.mutex.Lock()
 	defer w.connection.mutex.Unlock()
 	w.credit, w.isSynced = w.credit-size, w.request.cursor != termraft.Cursor{}
@@ -255,6 +302,6 @@ func (c *serverConnection) removeWatch(w *serverWatch, err error) {
 	c.set.watchMonitor.removeWatch(w)
 	c.mutex.Unlock()
 	if w.watcher != nil {
-		w.watcher.Close()
+		c.set.startTask(w.watcher.Close) // it waits for a listing, which must not delay the connection's other watches
 	}
 }

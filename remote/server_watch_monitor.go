@@ -62,6 +62,8 @@ type watchedGroup struct {
 	// barrier is nil once it has succeeded. Only runChecks uses it, and checkCount, which counts the checks since its start.
 	barrier    *termraft.Future
 	checkCount int
+	// isOverdue says that barrier has made the replica stale, so that its duration is not that of a host that is merely slow.
+	isOverdue bool
 }
 
 func newWatchMonitor(server *Server) *watchMonitor {
@@ -185,11 +187,12 @@ func (m *watchMonitor) checkFreshness(g *watchedGroup, now time.Duration) error 
 			_, err := g.barrier.Wait()
 			if g.barrier = nil; err != nil && !errors.Is(err, termraft.ErrOverloaded) {
 				return err
-			} else if err == nil {
+			} else if err == nil && !g.isOverdue {
 				m.slowCheckCount = max(m.slowCheckCount, float64(g.checkCount))
 			}
 		default:
 			if g.checkCount >= max(int(barrierTimeout/watchCheckInterval), int(2*m.slowCheckCount)) {
+				g.isOverdue = true
 				return errReplicaStale
 			}
 		}
@@ -198,17 +201,20 @@ func (m *watchMonitor) checkFreshness(g *watchedGroup, now time.Duration) error 
 	isConfirmed := now-time.Duration(g.confirmedAt.Load()) < (barrierInterval - watchCheckInterval).ToDuration(m.server.electionTimeout)
 	if g.barrier == nil && g.checkCount >= int(barrierInterval/watchCheckInterval) && !isConfirmed {
 		g.barrier, g.checkCount = g.group.WithOptions(termraft.CallOptions{Priority: termraft.PriorityHigh}).ReadBarrierAsync(), 0
+		g.isOverdue = false
 	}
 	return nil
 }
 
+// endWatches spares those that are in their state. Each would list that again elsewhere, and so could make the next replica stale.
 func (m *watchMonitor) endWatches(group *watchedGroup, err error) {
 	m.mutex.Lock()
 	watches := slices.Collect(maps.Keys(group.watches))
 	m.mutex.Unlock()
 	for _, w := range watches {
 		w.connection.mutex.Lock()
-		w.connection.endWatch(w, err)
+		w.staleErr = err
+		w.connection.queueWatch(w)
 		w.connection.mutex.Unlock()
 	}
 }

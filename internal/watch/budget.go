@@ -56,14 +56,11 @@ func (b *Budget) addSegment(added segment) {
 	}
 }
 
-// reserveState charges a listed state, and reports whether it fits. One chunk is always admitted, and so is a state of
-// any size while the others take at most half the limit.
-func (b *Budget) reserveState(size int) bool {
-	if total := b.stateBytes.Add(int64(size)); size > chunkBytes && total > int64(b.limitBytes) && total-int64(size) > int64(b.limitBytes/2) {
-		b.stateBytes.Add(-int64(size))
-		return false
-	}
-	return true
+// hasSpaceForState reports whether a listed state of size bytes, which has been charged, may stay. One of any size may while the
+// rest takes at most half the limit.
+func (b *Budget) hasSpaceForState(size int) bool {
+	total := b.stateBytes.Load()
+	return total <= int64(b.limitBytes) || total-int64(size) <= int64(b.limitBytes/2)
 }
 
 // runInSlot runs list once few other listings of the host are running.

@@ -34,6 +34,7 @@ type Hub struct {
 	// isStateValid says that the state is that of history.position. stateLock guards it.
 	isStateValid bool
 	listers      sync.WaitGroup
+	states       stateTable
 
 	mutex          sync.Mutex
 	lineage        uint64
@@ -56,7 +57,7 @@ type Hub struct {
 func NewHub(config Config) *Hub {
 	return &Hub{
 		config: config, stateLock: make(chan struct{}, 1), unlisted: map[*Watcher]struct{}{},
-		resuming: map[*Watcher]struct{}{}, openListings: map[*listing]struct{}{},
+		resuming: map[*Watcher]struct{}{}, openListings: map[*listing]struct{}{}, states: stateTable{budget: config.Budget},
 	}
 }
 

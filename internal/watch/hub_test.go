@@ -78,6 +78,7 @@ func (h *testHub) expectEvents(w *Watcher, expected string, expectedErr error) {
 		err = w.ReadEvents(1, func(event *Event) {
 			names = append(names, map[Kind]string{KindReset: "reset", KindSynced: "synced"}[event.Kind]+event.Key)
 		})
+		synctest.Wait()
 	}
 	if actual := strings.Join(names, " "); actual != expected || !errors.Is(err, expectedErr) {
 		h.t.Errorf("the watcher has read %.200q with error %v, expected %.200q with %v", actual, err, expected, expectedErr)
@@ -251,8 +252,10 @@ func TestNewWatchersShareABarrier(t *testing.T) {
 }
 
 func TestUnreadStatesAreBounded(t *testing.T) {
+	var listingCount byte // equal states would share their memory
 	source := Source{ListState: func(_ Keys, add func(string, []byte)) error {
-		add("a", make([]byte, 2<<20))
+		listingCount++
+		add("a", slices.Repeat([]byte{listingCount}, 2<<20))
 		return nil
 	}}
 	runHubTest(t, 1<<20, source, func(h *testHub) {

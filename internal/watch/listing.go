@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 
 	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -36,13 +35,17 @@ type listing struct {
 	keys   Keys
 	cursor Cursor
 
-	mutex sync.Mutex
-	// events precede the rest of iterator, which is nil after its last key.
-	events   []Event
+	// lock guards the other fields. It is a channel because it is held during calls of the Source, which may sleep in virtual time.
+	lock        chan struct{}
+	isResetRead bool
+	// entries precede the rest of iterator, which is nil after its last key.
+	entries  []*stateEntry
 	iterator Iterator
-	// size is that of events, and chargedBytes what the budget counts for them.
-	size, chargedBytes int
-	err                error
+	// readEntries are those of the last read. They stay shared and charged until the next, because their reader is still sending them.
+	readEntries []*stateEntry
+	// arrayBytes is what the budget counts for the array of entries.
+	arrayBytes int
+	err        error
 }
 
 func (h *Hub) queueListing(w *Watcher) {
@@ -67,22 +70,35 @@ func (h *Hub) runLister() {
 		for w := range watchers {
 			err := barrierErr
 			if err == nil {
-				h.config.Budget.runInSlot(func() { err = h.listState(w, barrierIndex) })
+				err = h.listState(w, barrierIndex)
 			}
-			h.finishListing(w, err)
+			if err != nil {
+				h.finishLoad(w, err)
+			}
 		}
 	}
 }
 
-// finishListing ends w if err is set. It sends the notification that openListing has held back, also for an end.
-func (h *Hub) finishListing(w *Watcher, err error) {
+// startLoad reads the next chunk of w's iterator on another goroutine, so that a slow one delays no other watcher. The caller holds
+// h.mutex, and w has not ended.
+func (h *Hub) startLoad(w *Watcher) {
+	state := w.listing
+	w.load = loadChunk
+	h.listers.Go(func() {
+		var err error
+		h.config.Budget.runInSlot(func() { err = state.readChunk() })
+		h.finishLoad(w, err)
+	})
+}
+
+// finishLoad follows a call of the Source for w, and ends w if err is set.
+func (h *Hub) finishLoad(w *Watcher, err error) {
 	h.mutex.Lock()
-	if w.listing != nil {
-		w.isNotified = false
-		w.scheduleNotification()
-	}
+	w.load = loadNone
 	if err != nil {
 		h.endWatcher(w, err)
+	} else if w.phase != phaseEnded {
+		w.scheduleNotification()
 	}
 	h.unlockAndNotify()
 	if err != nil {
@@ -92,24 +108,38 @@ func (h *Hub) finishListing(w *Watcher, err error) {
 
 var errStateReplaced = fmt.Errorf("%w: the state was replaced after the read barrier", request.ErrRebuilding)
 
-func (h *Hub) listState(w *Watcher, barrierIndex uint64) error {
-	state, err := h.openListing(w, barrierIndex)
-	if err == nil {
-		err = state.fillEvents()
+// listState leaves the call of finishLoad to its caller if it fails.
+func (h *Hub) listState(w *Watcher, barrierIndex uint64) (err error) {
+	state := &listing{hub: h, keys: w.keys, lock: make(chan struct{}, 1)}
+	state.lock <- struct{}{} // a Close of w waits for the Source
+	h.config.Budget.runInSlot(func() {
+		var listed []*stateEntry
+		if listed, err = h.openListing(w, state, barrierIndex); err == nil && state.iterator == nil {
+			err = state.admitEntries(listed)
+		}
+	})
+	hasIterator := state.iterator != nil
+	<-state.lock
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		h.config.Budget.listingCount.Add(1)
+	h.config.Budget.listingCount.Add(1)
+	if !hasIterator {
+		h.finishLoad(w, nil)
+		return nil
 	}
-	return err
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if w.err == nil {
+		h.startLoad(w)
+	}
+	return w.err
 }
 
-// openListing makes w live at the position of the state that it takes.
-func (h *Hub) openListing(w *Watcher, barrierIndex uint64) (_ *listing, err error) {
+// openListing makes w live at the position of the state that it takes. It returns the result of ListState.
+func (h *Hub) openListing(w *Watcher, state *listing, barrierIndex uint64) (listed []*stateEntry, err error) {
 	h.stateLock <- struct{}{}
 	defer func() { <-h.stateLock }()
-	state := &listing{hub: h, keys: w.keys}
-	state.mutex.Lock() // a read or a Close of w waits for the Source
-	defer state.mutex.Unlock()
 	h.mutex.Lock()
 	switch h.refreshStatus(); {
 	case w.err != nil:
@@ -120,7 +150,7 @@ func (h *Hub) openListing(w *Watcher, barrierIndex uint64) (_ *listing, err erro
 		err = errStateReplaced
 	default:
 		state.cursor = newEndCursor(h.lineage, h.history.position)
-		w.cursor, w.listing, w.isNotified = state.cursor, state, true
+		w.cursor, w.listing, w.load = state.cursor, state, loadOpening
 		h.openListings[state] = struct{}{}
 		h.addLiveWatcher(w)
 	}
@@ -128,7 +158,7 @@ func (h *Hub) openListing(w *Watcher, barrierIndex uint64) (_ *listing, err erro
 	if err != nil {
 		return nil, err
 	}
-	return state, state.openSource()
+	return state.openSource()
 }
 
 // callSource runs user code. A failure is final, so that no reader gets a part of the state with a KindSynced.
@@ -139,13 +169,11 @@ func (l *listing) callSource(call func() error) error {
 	return l.err
 }
 
-func (l *listing) openSource() error {
-	l.events = append(l.events, Event{Kind: KindReset})
+func (l *listing) openSource() (listed []*stateEntry, _ error) {
 	source := &l.hub.config.Source
-	return l.callSource(func() (err error) {
+	err := l.callSource(func() error {
 		if source.OpenIterator == nil {
-			defer l.addSynced()
-			return source.ListState(l.keys, l.addState)
+			return source.ListState(l.keys, func(key string, data []byte) { l.appendEntry(&listed, key, data) })
 		}
 		iterator, err := source.OpenIterator(l.keys)
 		if err == nil && iterator == nil {
@@ -155,102 +183,109 @@ func (l *listing) openSource() error {
 		}
 		return err
 	})
+	return listed, err
 }
 
-// addState ignores other keys than the watcher's, for which it has not been authorized.
-func (l *listing) addState(key string, data []byte) {
-	if l.keys.Contains(key) {
-		l.events = append(l.events, Event{Kind: KindState, Key: strings.Clone(key), Data: bytes.Clone(data)})
-		l.size += l.events[len(l.events)-1].getSize()
+// appendEntry returns the size that it has added. It ignores other keys than the watcher's, for which that has not been authorized.
+func (l *listing) appendEntry(entries *[]*stateEntry, key string, data []byte) (size int) {
+	if !l.keys.Contains(key) {
+		return 0
 	}
+	entry := &stateEntry{key: strings.Clone(key), data: bytes.Clone(data)}
+	*entries = append(*entries, entry)
+	return entry.getSize()
 }
 
-func (l *listing) addSynced() { l.events = append(l.events, Event{Kind: KindSynced, Cursor: l.cursor}) }
-
-// fillEvents reads the next chunk if none is waiting. The first call closes the iterator of a small state.
-func (l *listing) fillEvents() error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.err == nil && l.iterator != nil && l.size == 0 {
-		return l.readChunk()
-	}
-	return l.chargeEvents()
-}
-
+// readChunk follows the read of all entries. The first call closes the iterator of a small state.
 func (l *listing) readChunk() error {
-	_ = l.callSource(func() error {
-		for l.size < chunkBytes {
+	l.lock <- struct{}{}
+	defer func() { <-l.lock }()
+	if l.err != nil {
+		return l.err
+	}
+	var chunk []*stateEntry
+	err := l.callSource(func() error {
+		for size := 0; size < chunkBytes; {
 			key, data, err := l.iterator.ReadNext()
 			if errors.Is(err, io.EOF) {
 				iterator := l.iterator
 				l.iterator = nil
-				l.addSynced()
 				return iterator.Close()
 			} else if err != nil {
 				return err
 			}
-			l.addState(key, data)
+			size += l.appendEntry(&chunk, key, data)
 		}
 		return nil
 	})
-	return l.chargeEvents()
+	if err == nil {
+		l.setEntries(chunk)
+	}
+	return err
 }
 
-// chargeEvents refuses only the result of a ListState. An iterator's chunks bound themselves.
-func (l *listing) chargeEvents() error {
-	budget := l.hub.config.Budget
-	budget.stateBytes.Add(-int64(l.chargedBytes))
-	l.chargedBytes = 0
-	switch {
-	case l.err != nil:
-	case l.hub.config.Source.OpenIterator != nil:
-		budget.stateBytes.Add(int64(l.size))
-		l.chargedBytes = l.size
-	case budget.reserveState(l.size):
-		l.chargedBytes = l.size
-	default:
+// setEntries shares and charges entries, which replace an empty l.entries. It returns their size, and the part of it that is new.
+func (l *listing) setEntries(entries []*stateEntry) (size, addedBytes int) {
+	for index, entry := range entries {
+		shared, entryBytes := l.hub.states.acquireEntry(entry)
+		entries[index], size, addedBytes = shared, size+shared.getSize(), addedBytes+entryBytes
+	}
+	arrayBytes := len(entries) * pointerBytes
+	l.hub.config.Budget.stateBytes.Add(int64(arrayBytes - l.arrayBytes))
+	l.entries, l.arrayBytes = entries, arrayBytes
+	return size, addedBytes
+}
+
+// admitEntries takes the result of a ListState, unless the budget refuses it. An iterator's chunks bound themselves.
+func (l *listing) admitEntries(entries []*stateEntry) error {
+	size, addedBytes := l.setEntries(entries)
+	if min(size, addedBytes+l.arrayBytes) > chunkBytes && !l.hub.config.Budget.hasSpaceForState(size+l.arrayBytes) {
 		l.err = fmt.Errorf("%w: the states that watchers have not read would exceed Config.MaxEventBytes", request.ErrOverloaded)
 	}
 	return l.err
 }
 
-func (l *listing) readEvents(maxBytes int, add func(*Event)) (isComplete bool, err error) {
-	l.mutex.Lock()
-	needsChunk := l.err == nil && len(l.events) == 0
-	l.mutex.Unlock()
-	if needsChunk { // without the mutex, which the holder of a slot may be waiting for
-		l.hub.config.Budget.runInSlot(func() { _ = l.fillEvents() })
-	}
-	l.mutex.Lock()
-	for ; l.err == nil && len(l.events) > 0 && maxBytes > 0; l.events = l.events[1:] {
-		event := &l.events[0]
-		add(event)
-		if maxBytes -= event.getSize(); event.Kind == KindState {
-			l.size -= event.getSize()
+// readEvents must not overlap a call of the Source. needsChunk says that the iterator has the next entry.
+func (l *listing) readEvents(maxBytes int, add func(*Event)) (isComplete, needsChunk bool, err error) {
+	l.lock <- struct{}{}
+	l.hub.states.releaseEntries(l.readEntries)
+	var event Event
+	count := 0
+	for ; l.err == nil && maxBytes > 0 && !isComplete && (count < len(l.entries) || l.iterator == nil); maxBytes -= event.getSize() {
+		switch {
+		case !l.isResetRead:
+			event, l.isResetRead = Event{Kind: KindReset}, true
+		case count < len(l.entries):
+			event = Event{Kind: KindState, Key: l.entries[count].key, Data: l.entries[count].data}
+			count++
+		default:
+			event, isComplete = Event{Kind: KindSynced, Cursor: l.cursor}, true
 		}
-		isComplete = event.Kind == KindSynced
-		*event = Event{}
+		add(&event)
 	}
-	err = l.err
-	l.mutex.Unlock()
+	l.readEntries, l.entries = l.entries[:count], l.entries[count:]
+	needsChunk, err = len(l.entries) == 0 && l.iterator != nil, l.err
+	<-l.lock
 	if isComplete || err != nil {
 		l.close(request.ErrClosed)
 	}
-	return isComplete, err
+	return isComplete, needsChunk, err
 }
 
 // close is idempotent. A later read fails with cause.
 func (l *listing) close(cause error) {
-	l.mutex.Lock()
+	l.lock <- struct{}{}
 	if l.err == nil {
 		l.err = cause
 	}
 	if iterator := l.iterator; iterator != nil {
 		_ = l.callSource(iterator.Close) // no reader is left to take the error
 	}
-	l.events, l.iterator = nil, nil
-	_ = l.chargeEvents()
-	l.mutex.Unlock()
+	l.hub.states.releaseEntries(l.readEntries)
+	l.hub.states.releaseEntries(l.entries)
+	l.readEntries, l.iterator = nil, nil
+	l.setEntries(nil)
+	<-l.lock
 	l.hub.mutex.Lock()
 	defer l.hub.mutex.Unlock()
 	delete(l.hub.openListings, l)

@@ -16,6 +16,15 @@ const (
 	phaseEnded
 )
 
+// loadStep names the call of the Source that a Watcher waits for. Its listing has nothing to read meanwhile.
+type loadStep uint8
+
+const (
+	loadNone loadStep = iota
+	loadOpening
+	loadChunk
+)
+
 // Watcher is one watch on one replica. It has no goroutine and no queue: it reads the hub's history. It never starts over,
 // but ends with feed.ErrCompacted or feed.ErrUnknownPosition. Calls of ReadEvents and GetCursor must not overlap.
 type Watcher struct {
@@ -30,6 +39,7 @@ type Watcher struct {
 	slot       int // in watcherIndex
 	// listing is the unread state, which precedes cursor.
 	listing *listing
+	load    loadStep
 	// All matching events up to cursor have been read, and the later ones are from firstPending to before endPending.
 	cursor                   Cursor
 	firstPending, endPending uint64
@@ -91,29 +101,50 @@ func (w *Watcher) GetCursor() Cursor {
 	return w.cursor
 }
 
-// ReadEvents passes the next events to add, until their size has reached maxBytes. add must only store them.
+// HasUnreadState reports whether the state is being opened, or has a part that is ready. It is false during the wait for an Iterator,
+// which does not delay Apply, and may be blocked by what has stopped the replica.
+func (w *Watcher) HasUnreadState() bool {
+	w.hub.mutex.Lock()
+	defer w.hub.mutex.Unlock()
+	return w.listing != nil && w.phase != phaseEnded && w.load != loadChunk
+}
+
+// ReadEvents passes the next events to add, until their size has reached maxBytes. add must only store them. It does not wait for
+// the Source.
 func (w *Watcher) ReadEvents(maxBytes int, add func(*Event)) error {
 	h := w.hub
 	h.mutex.Lock()
 	defer h.unlockAndNotify()
-	if state := w.listing; state != nil && w.phase != phaseEnded {
-		h.mutex.Unlock()
-		isComplete, err := state.readEvents(maxBytes, add)
-		h.mutex.Lock()
-		if err != nil {
-			h.endWatcher(w, err)
-		} else if isComplete && w.phase != phaseEnded { // the caller drops the events that come with an error
-			w.listing = nil
-		}
-	} else if w.phase == phaseLive {
+	switch {
+	case w.phase != phaseLive || w.load != loadNone:
+	case w.listing != nil:
+		w.readState(maxBytes, add)
+	default:
 		w.readChanges(maxBytes, add)
 	}
 	if w.phase != phaseEnded {
-		if w.isNotified = false; w.listing != nil || w.firstPending != w.endPending {
+		if w.isNotified = false; w.load == loadNone && (w.listing != nil || w.firstPending != w.endPending) {
 			w.scheduleNotification()
 		}
 	}
 	return w.err
+}
+
+// readState releases the hub's mutex meanwhile.
+func (w *Watcher) readState(maxBytes int, add func(*Event)) {
+	state := w.listing
+	w.hub.mutex.Unlock()
+	isComplete, needsChunk, err := state.readEvents(maxBytes, add)
+	w.hub.mutex.Lock()
+	switch {
+	case err != nil:
+		w.hub.endWatcher(w, err)
+	case w.phase == phaseEnded: // the caller drops the events that come with an error
+	case isComplete:
+		w.listing = nil
+	case needsChunk:
+		w.hub.startLoad(w)
+	}
 }
 
 func (w *Watcher) readChanges(maxBytes int, add func(*Event)) {

@@ -4,6 +4,7 @@
 - **Symptom:** One event of 6 MiB for 100 slow watchers raised a host's resident size to 0.9 GiB with `remote`, and to 1.7 GiB over HTTP.
 - **Cause:** `encodeEvents` and `appendServerSentEvent` encode the whole event for each watcher, which holds that copy until it is written.
   No budget counts it.
-- **Fix:** None yet, and none was tried. The shared data should be written in chunks.
-- **Test:** `TestRemoteWatchersShareALargeEvent` and `TestHTTPWatchersShareALargeEvent` are expected to fail: 64 blocked watchers add about
-  90 times the event's size to the live heap. They pass if the watchers have another key.
+- **Fix:** `remote` writes an event of 64 KiB or more from the shared memory. Over HTTP, `eventEncoder` encodes it in pieces, and writes each 64 KiB.
+  A large key of a state stays shared until its watcher reads again. The bytes on the wire are unchanged.
+- **Cost:** A watcher that is in such a write holds 64 KiB, and keeps its event alive after an eviction.
+- **Tests:** `TestRemoteWatchersShareALargeEvent`, `TestHTTPWatchersShareALargeEvent`, `TestServerSentEventIsEncodedInPiecesAsItWouldBeAtOnce`.

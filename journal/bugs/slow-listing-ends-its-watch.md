@@ -5,6 +5,12 @@
   34 to 51 times in 60 s.
 - **Cause:** The listing blocks `Apply`, which delays the freshness barrier, so `checkFreshness` ends all watches of the replica as stale.
   It adapts only to barriers that succeed while a watch is left.
-- **Fix:** None yet, and none was tried. Checks during a listing should not count.
-- **Test:** `TestSlowListingDoesNotEndItsOwnWatch` is expected to fail, and passes with a listing of 20 ms. It runs in real time. A version
-  in `synctest` hung, since closing a watcher waits for its listing on a mutex, which stops the virtual clock.
+- **Fix:** A stale replica no longer ends a watch whose state is being listed or delivered (`EventWatcher.HasUnreadState`), with `remote` or over
+  HTTP. That state has passed its own barrier, and once it is sent the watch moves with a cursor. This also saves a long state from a leader change.
+- **Rejected:** Not counting the checks during a listing would keep the other watches on a replica whose `Apply` is blocked.
+- **The same mistake:** A slow `StateIterator.ReadNext` ran on the connection's only sender, which stopped its heartbeats, and so ended all its watches.
+  The first chunk also delayed the group's other listings. Chunks are now read on their own goroutine, and the sender does not wait for a `Close`.
+  A watch that waits for a chunk does leave a stale replica, because a stalled disk causes both.
+- **Cost:** A goroutine for each chunk of 64 KiB. A `ListState` that never returns keeps its own watch waiting.
+- **Tests:** `TestSlowListingDoesNotEndItsOwnWatch`, `TestWatchFinishesItsStateOnAReplicaThatIsCutOff`,
+  `TestSlowIteratorDelaysNoOtherWatchOfItsConnection`, `TestWatchLeavesAStaleReplicaWhoseIteratorIsBlocked`.

@@ -5,27 +5,22 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/watchcheck"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
 // See journal/bugs/event-copied-for-each-watcher.md.
 func TestRemoteWatchersShareALargeEvent(t *testing.T) {
-	knownissue.ExpectFailure(t, "copies of the event, expected at most", func(t *testing.T) {
-		checkEventCopies(t, getServerAddress(1), func(c *watchCluster) func() {
-			return func() { c.startMirror(c.newClient(ClientConfig{}, 1), testGroup, allKeys, nil) }
-		})
+	checkEventCopies(t, getServerAddress(1), func(c *watchCluster) func() {
+		return func() { c.startMirror(c.newClient(ClientConfig{}, 1), testGroup, allKeys, nil) }
 	})
 }
 
 // See journal/bugs/event-copied-for-each-watcher.md.
 func TestHTTPWatchersShareALargeEvent(t *testing.T) {
-	knownissue.ExpectFailure(t, "copies of the event, expected at most", func(t *testing.T) {
-		checkEventCopies(t, getHTTPAddress(1), func(c *watchCluster) func() {
-			tester := c.startHTTPServers()
-			return func() { tester.openResponse(1, "GET 1/events?prefix=", "") }
-		})
+	checkEventCopies(t, getHTTPAddress(1), func(c *watchCluster) func() {
+		tester := c.startHTTPServers()
+		return func() { tester.openResponse(1, "GET 1/events?prefix=", "") }
 	})
 }
 
