@@ -130,7 +130,8 @@ type Config struct {
 	ChangeStreamRetention time.Duration
 	ChangeStreamBytes     int
 	// MaxEventBytes limits the events of [Entry.EmitEvent] that the host keeps in memory, for watchers that are slow or resume.
-	// It drops the oldest first. The results of [StateLister] that watchers have not read may take as much again.
+	// It drops the oldest first, and after 10 minutes those that no open watch has yet to read. The results of [StateLister] that
+	// watchers have not read may take as much again.
 	MaxEventBytes int
 	// SnapshotBytesPerSecond limits the rate at which the host writes its own and received snapshot files.
 	SnapshotBytesPerSecond int

@@ -16,6 +16,9 @@ const (
 	coresPerListingSlot = 4
 	// maxSlotTime is the time after which a listing no longer counts against the slots. It is then blocked, not busy.
 	maxSlotTime = 20 * time.Millisecond
+	// eventRetention is the age at which an event is dropped below the limit too, unless an open watcher has yet to read it.
+	eventRetention = 10 * time.Minute
+	expiryInterval = time.Minute
 )
 
 // Budget holds the limits that the hubs of one host share. The host's oldest events are evicted first, so all groups
@@ -27,6 +30,9 @@ type Budget struct {
 	mutex      sync.Mutex
 	segments   fifo.Queue[segment]
 	eventBytes int
+	// expiryCount counts the calls of expireEvents, of which one is scheduled while isExpiring.
+	expiryCount int
+	isExpiring  bool
 
 	watcherCount, stateBytes               atomic.Int64
 	eventCount, listingCount, overrunCount atomic.Uint64
@@ -37,6 +43,7 @@ type segment struct {
 	hub         *Hub
 	endSequence uint64
 	size        int
+	expiryCount int // of the Budget, when the segment was added
 }
 
 // NewBudget returns a budget of limitBytes for events, and as much for listed states that watchers have not read.
@@ -48,11 +55,47 @@ func NewBudget(limitBytes int) *Budget {
 func (b *Budget) addSegment(added segment) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	added.expiryCount = b.expiryCount
 	b.segments.Push(added)
-	for b.eventBytes += added.size; b.eventBytes > b.limitBytes; b.segments.Drop(1) {
+	for b.eventBytes += added.size; b.eventBytes > b.limitBytes; {
+		b.evictOldestSegment()
+	}
+	if !b.isExpiring {
+		b.isExpiring = true
+		time.AfterFunc(expiryInterval, b.expireEvents)
+	}
+}
+
+func (b *Budget) evictOldestSegment() {
+	oldest := b.segments.GetItems()[0]
+	oldest.hub.evictEvents(oldest.endSequence)
+	b.eventBytes -= oldest.size
+	b.segments.Drop(1)
+}
+
+// expireEvents evicts the segments that are older than eventRetention, up to the first that a watcher needs. It releases the mutex
+// after each, because Apply waits for that.
+func (b *Budget) expireEvents() {
+	firstUnread := map[*Hub]uint64{}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for b.expiryCount++; b.segments.GetLength() > 0; b.mutex.Lock() {
 		oldest := b.segments.GetItems()[0]
-		oldest.hub.evictEvents(oldest.endSequence)
-		b.eventBytes -= oldest.size
+		if b.expiryCount-oldest.expiryCount <= int(eventRetention/expiryInterval) {
+			break
+		}
+		if _, isKnown := firstUnread[oldest.hub]; !isKnown {
+			firstUnread[oldest.hub] = oldest.hub.findFirstUnreadSequence()
+		}
+		if firstUnread[oldest.hub] < oldest.endSequence {
+			break
+		}
+		b.evictOldestSegment()
+		b.mutex.Unlock()
+	}
+	b.segments.ShrinkNow()
+	if b.isExpiring = b.segments.GetLength() > 0; b.isExpiring {
+		time.AfterFunc(expiryInterval, b.expireEvents)
 	}
 }
 

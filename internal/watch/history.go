@@ -15,7 +15,7 @@ const maxTermCount = 256
 const pageLength = 16
 
 // ErrEvicted is a feed.ErrCompacted that other replicas are likely to repeat.
-var ErrEvicted = fmt.Errorf("the next event has left Config.MaxEventBytes: %w", feed.ErrCompacted)
+var ErrEvicted = fmt.Errorf("the next event has expired, or has left Config.MaxEventBytes: %w", feed.ErrCompacted)
 
 // history holds all events from floor to the end of the entry at position. Its cursors have no lineage.
 type history struct {

@@ -142,6 +142,19 @@ func (h *Hub) evictEvents(endSequence uint64) {
 	h.history.dropEvents(endSequence)
 }
 
+// findFirstUnreadSequence returns that of the oldest retained event that a watcher may have to read, or the end of the history.
+func (h *Hub) findFirstUnreadSequence() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	first := h.history.endSequence
+	for _, w := range h.live.listWatchers() {
+		if w.firstPending != w.endPending && w.firstPending >= h.history.firstSequence {
+			first = min(first, w.firstPending)
+		}
+	}
+	return first
+}
+
 func (h *Hub) resumeWatchers() {
 	h.resumeIndex = math.MaxUint64
 	for w := range h.resuming {
