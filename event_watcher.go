@@ -93,6 +93,7 @@ type EventWatcher struct {
 
 // OpenEventWatcher begins a watch like [Group.WatchEvents]. It calls notify when ReadEvents may have something to return, at
 // most once between two calls of that, and possibly before it returns itself. notify must not block or use the watcher.
+// Its panic ends the watcher.
 func (g *Group) OpenEventWatcher(keys KeySet, after Cursor, notify func()) (*EventWatcher, error) {
 	if g.replica.Events == nil {
 		return nil, fmt.Errorf("termraft: watch group %d, with a state machine of type %T: %w", g.ID(), g.machine, ErrNotWatchable)

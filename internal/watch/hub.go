@@ -6,8 +6,10 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorimer-scheduling/termraft/internal/feed"
+	"github.com/lorimer-scheduling/termraft/internal/guard"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -28,6 +30,9 @@ type Config struct {
 type Hub struct {
 	Emitter Emitter
 	config  Config
+	// getStatus is Config.GetStatus until Close. servedLineage is lineage while err is nil, and otherwise zero.
+	getStatus     atomic.Pointer[func() (uint64, error)]
+	servedLineage atomic.Uint64
 
 	// stateLock keeps listings and changes apart. A channel is fair, so Apply waits for one listing at most.
 	stateLock chan struct{}
@@ -55,10 +60,12 @@ type Hub struct {
 
 // NewHub returns the hub of a state machine that has no entry yet.
 func NewHub(config Config) *Hub {
-	return &Hub{
+	h := &Hub{
 		config: config, stateLock: make(chan struct{}, 1), unlisted: map[*Watcher]struct{}{},
 		resuming: map[*Watcher]struct{}{}, openListings: map[*listing]struct{}{}, states: stateTable{budget: config.Budget},
 	}
+	h.getStatus.Store(new(config.GetStatus))
+	return h
 }
 
 // BeginChange precedes each call of Apply, ApplyBatch or Restore.
@@ -206,20 +213,32 @@ func (h *Hub) endWatcher(w *Watcher, err error) {
 	w.scheduleNotification()
 }
 
-// RefreshStatus follows each change of what Config.GetStatus returns. It does not block.
+// RefreshStatus follows each change of what Config.GetStatus returns. Its caller is the event loop, so it runs no notify itself, and
+// takes no lock while the replica keeps serving.
 func (h *Hub) RefreshStatus() {
+	if lineage, err := (*h.getStatus.Load())(); err == nil && lineage != 0 && lineage == h.servedLineage.Load() {
+		return
+	}
 	h.mutex.Lock()
-	defer h.unlockAndNotify()
-	h.refreshStatus()
+	defer h.mutex.Unlock()
+	if h.refreshStatus(); len(h.notified) > 0 {
+		go h.notifyWatchers(h.notified)
+		h.notified = nil
+	}
 }
 
 func (h *Hub) refreshStatus() {
-	lineage, err := h.config.GetStatus()
+	lineage, err := (*h.getStatus.Load())()
 	if h.isClosed {
 		err = request.ErrClosed
 	}
 	previousLineage, previousErr := h.lineage, h.err
 	h.lineage, h.err = lineage, err
+	if err != nil {
+		h.servedLineage.Store(0)
+	} else {
+		h.servedLineage.Store(lineage)
+	}
 	switch {
 	case err != nil && previousErr == nil: // the events of a replica that has diverged must not outlast its rebuild
 		watchers := slices.AppendSeq(slices.AppendSeq(h.live.listWatchers(), maps.Keys(h.resuming)), maps.Keys(h.unlisted))
@@ -255,8 +274,8 @@ func (h *Hub) Close() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	lineage := h.lineage
-	h.config.Source, h.config.ReadBarrier = Source{}, nil
-	h.config.GetStatus = func() (uint64, error) { return lineage, request.ErrClosed }
+	h.config.Source, h.config.ReadBarrier, h.config.GetStatus = Source{}, nil, nil
+	h.getStatus.Store(new(func() (uint64, error) { return lineage, request.ErrClosed }))
 }
 
 // unlockAndNotify releases h.mutex, and then notifies the watchers that have become readable.
@@ -264,7 +283,22 @@ func (h *Hub) unlockAndNotify() {
 	watchers := h.notified
 	h.notified = nil
 	h.mutex.Unlock()
+	h.notifyWatchers(watchers)
+}
+
+// notifyWatchers ends a watcher whose notify panics.
+func (h *Hub) notifyWatchers(watchers []*Watcher) {
 	for _, w := range watchers {
-		w.notify()
+		guard.Run(func() error {
+			w.notify()
+			return nil
+		}, func(err error) {
+			if err != nil {
+				h.mutex.Lock()
+				defer h.mutex.Unlock()
+				w.isNotified = true
+				h.endWatcher(w, fmt.Errorf("notify: %w", err))
+			}
+		})
 	}
 }

@@ -7,6 +7,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"weak"
+
+	"github.com/lorimer-scheduling/termraft/internal/guard"
+	"github.com/lorimer-scheduling/termraft/internal/request"
 )
 
 func TestWatcherIsNotifiedOfAFailedListing(t *testing.T) {
@@ -44,4 +47,30 @@ func TestBudgetKeepsNoStateMachineOfAClosedHub(t *testing.T) {
 	if runtime.GC(); machine.Value() != nil || budget.segments.GetLength() == 0 {
 		t.Errorf("the state machine is reachable: %t, from %d segments; expected false, and some", machine.Value() != nil, budget.segments.GetLength())
 	}
+}
+
+func TestPanicInNotifyEndsOnlyItsWatcher(t *testing.T) {
+	runHubTest(t, 1<<20, Source{}, func(h *testHub) {
+		h.applyEntry(1, 1)
+		faulty := h.OpenWatcher(allKeys, Cursor{testLineage, 1, 1, endOrdinal}, func() { panic("index out of range") })
+		other := h.openAt(allKeys, 1, 1, endOrdinal)
+		h.applyEntry(2, 1, "a")
+		h.expectEvents(faulty, "", guard.ErrPanic)
+		h.expectEvents(other, "a", nil)
+	})
+}
+
+func TestRefreshStatusWaitsForNoReaderAndNoNotify(t *testing.T) {
+	runHubTest(t, 1<<20, Source{}, func(h *testHub) {
+		h.applyEntry(1, 1)
+		notifications := make(chan struct{})
+		w := h.OpenWatcher(allKeys, Cursor{testLineage, 1, 1, endOrdinal}, func() { notifications <- struct{}{} })
+		h.mutex.Lock()
+		h.RefreshStatus()
+		h.statusErr = request.ErrHalted
+		h.mutex.Unlock()
+		h.RefreshStatus()
+		<-notifications
+		h.expectEvents(w, "", request.ErrHalted)
+	})
 }
