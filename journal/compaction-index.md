@@ -36,6 +36,6 @@ repair of a damaged log, which compacts at once. `TestReaderWaitsThroughARebuild
 
 ## Limits
 
-- A group's only replica forgets a first reader if it crashes before its next sync.
+- A group's only replica forgets a first reader if its disk is faulty then, and it crashes before its next sync.
 - The query needs protocol version 6. Before that, a database's follower asks only its leader, for the least index.
 - A replica that has missed every notice since its last answer can compact for up to 10 ET without asking again.

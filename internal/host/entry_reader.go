@@ -5,16 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/feed"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/session"
+	"github.com/lorimer-scheduling/termraft/internal/timing"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // entryBatchBytes bounds the entries that one reader holds, beyond the first.
 const entryBatchBytes = 256 << 10
+
+// readerSyncPollInterval paces the lookups of a reader that waits for the sync that records it.
+const readerSyncPollInterval = timing.ET / 200
 
 // EntryReader reads the commands that a replica has applied. It is not safe for concurrent use.
 type EntryReader struct {
@@ -23,6 +29,7 @@ type EntryReader struct {
 	// position is that of the last entry that ReadCommand has passed, which precedes batch.
 	position           wire.Position
 	isPositionVerified bool
+	hasFetched         bool
 	batch              []wire.Entry
 }
 
@@ -139,7 +146,7 @@ func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
 	handle := r.replica.Handle
 	nextIndex := r.position.Index + 1
 	appliedIndex := max(handle.AppliedIndex.Load(), nextIndex) // a rebuild can lower it
-	lookup, err := r.replica.lookUpEntries(r.position.Index, entryBatchBytes)
+	lookup, err := r.lookUpBatch(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +164,22 @@ func (r *EntryReader) fetchBatch(ctx context.Context) ([]wire.Entry, error) {
 		return nil, feed.ErrCompacted
 	}
 	return entries, r.replica.host.ReportDamage(handle.ID, err)
+}
+
+// lookUpBatch delays the first entries of a group's only replica until a crash would no longer forget its reader, and so the retention.
+func (r *EntryReader) lookUpBatch(ctx context.Context) (*loop.LookUpEntries, error) {
+	for {
+		lookup, err := r.replica.lookUpEntries(r.position.Index, entryBatchBytes)
+		if err != nil || r.hasFetched || !lookup.IsReaderUnsynced {
+			r.hasFetched = true
+			return lookup, err
+		}
+		select {
+		case <-time.After(readerSyncPollInterval.ToDuration(r.replica.host.config.ElectionTimeout)):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // extractCommand reports whether entry has reached the state machine, and strips a session's header from its Data.

@@ -24,7 +24,9 @@ type LookUpEntries struct {
 	Entries []wire.Entry
 	// LastOnDisk is the last index up to which the write-ahead log may be read then.
 	LastOnDisk uint64
-	Err        error
+	// IsReaderUnsynced says that a crash could forget the group's readers, of which no other member knows, and that a sync will end that.
+	IsReaderUnsynced bool
+	Err              error
 }
 
 func (event *LookUpEntries) handle(l *Loop) {
@@ -49,6 +51,10 @@ func (event *LookUpEntries) handle(l *Loop) {
 		}
 	default:
 		event.LastOnDisk = r.raft.GetFirstInMemory() - 1
+	}
+	event.IsReaderUnsynced = !r.raft.IsStateDurable() && len(r.raft.GetLinks()) == 0 && !l.environment.DiskFaulty
+	if event.IsReaderUnsynced {
+		l.markDirty(r) // some changes of the state wait for other work
 	}
 	event.AfterTerm = r.raft.GetTermAt(event.AfterIndex)
 }

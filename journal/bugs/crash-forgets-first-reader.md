@@ -15,4 +15,7 @@ Only housekeeping noticed a reader, so a crash before that still forgot it. A re
 
 **A crash before that write is synced.** Making the reader wait for it would block the change stream on a stalled or failed disk, where it
 works now. Instead, [a replica that is about to compact asks its group](../compaction-index.md) (`TestFirstReaderSurvivesACrashBeforeTheNextSync`).
-A group's only replica has nobody to ask, and still forgets that reader.
+
+**A group's only replica** has nobody to ask. There a reader's first entries wait for the sync, unless the host has found its disk faulty.
+That costs a first reader one sync (`TestFirstReaderOfASoleReplicaSurvivesACrashBeforeTheNextSync`,
+`TestFirstReaderOfASoleReplicaDoesNotWaitForADiskThatStaysStalled`). Assuming a reader after every crash would keep the log of groups that never had one.

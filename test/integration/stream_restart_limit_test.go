@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 func TestRetainedLogStaysWithinItsLimitAcrossRestarts(t *testing.T) {
@@ -111,23 +110,35 @@ func TestFirstReaderSurvivesACrashBeforeTheNextSync(t *testing.T) {
 	})
 }
 
-// The first ReadEntries does not wait for the sync that records it, and no other replica can supply that record.
+// No other replica can supply the record of the reader, so the first ReadEntries waits for its sync.
 func TestFirstReaderOfASoleReplicaSurvivesACrashBeforeTheNextSync(t *testing.T) {
-	knownissue.ExpectFailure(t, "ErrCompacted within the retention", func(t *testing.T) {
-		runCluster(t, options{hostCount: 1, configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
-			position := c.commitAndGetPosition()
-			time.Sleep(electionTimeout)
-			c.StallDisk(1)
-			repair := time.AfterFunc(electionTimeout/2, func() { c.RepairDisk(1) })
-			requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
-			repair.Stop()
-			c.CrashHost(1)
-			c.RepairDisk(1)
-			c.StartHost(1)
-			c.WaitForReplicas(1)
-			c.compactLog(100)
-			expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
-		})
+	runCluster(t, options{hostCount: 1, configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
+		position := c.commitAndGetPosition()
+		time.Sleep(electionTimeout)
+		c.StallDisk(1)
+		repair := time.AfterFunc(electionTimeout/2, func() { c.RepairDisk(1) })
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		repair.Stop()
+		c.CrashHost(1)
+		c.RepairDisk(1)
+		c.StartHost(1)
+		c.WaitForReplicas(1)
+		c.compactLog(100)
+		expectRetainedEntry(t, readFirstCommand(t, c.getReplica(1), position))
+	})
+}
+
+func TestFirstReaderOfASoleReplicaDoesNotWaitForADiskThatStaysStalled(t *testing.T) {
+	runCluster(t, options{hostCount: 1, configure: limitRetentionWithoutAutomaticSnapshots}, func(t *testing.T, c *fixture) {
+		c.commitAndGetPosition()
+		time.Sleep(electionTimeout)
+		c.StallDisk(1)
+		defer c.RepairDisk(1)
+		startedAt := time.Now()
+		requireNoError(t, readFirstCommand(t, c.getReplica(1), termraft.Position{}))
+		if elapsed := time.Since(startedAt); elapsed > recoveryBound {
+			t.Errorf("the first entry has taken %v, expected at most %v", elapsed, recoveryBound)
+		}
 	})
 }
 
