@@ -69,7 +69,7 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 		if err != nil {
 			return err
 		}
-		info, err = termraft.VerifyBackupWithProgress(io.TeeReader(response.Body, file), newProgressPrinter(command))
+		info, err = termraft.VerifyBackupWithProgress(newSteadyTeeReader(response.Body, file), newProgressPrinter(command))
 		return errors.Join(err, response.Body.Close())
 	}
 	if path == "-" {
@@ -87,6 +87,20 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 	return flags.printResult(command, info, func(output *strings.Builder) {
 		fmt.Fprintf(output, "Saved and verified %s in %s.\n", describeBackup(&info), path)
 	})
+}
+
+// newSteadyTeeReader is io.TeeReader with small reads. A slow output would otherwise take minutes for each, during which the host sees
+// no progress, and disconnects; see httpChunkTimeout.
+func newSteadyTeeReader(body io.Reader, output io.Writer) io.Reader {
+	return io.TeeReader(smallReader{body}, output)
+}
+
+type smallReader struct{ io.Reader }
+
+// Read implements io.Reader.
+func (r smallReader) Read(buffer []byte) (int, error) {
+	const maxReadBytes = 32 << 10
+	return r.Reader.Read(buffer[:min(len(buffer), maxReadBytes)])
 }
 
 // progressInterval keeps the progress of a long backup to a readable rate, and prints none for a short one.

@@ -108,7 +108,7 @@ func (s *servedHost) newHTTPHandler() http.Handler {
 func (s *servedHost) newHTTPServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler: limitWriteTime(handler), ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: httpChunkTimeout,
-		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo),
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelInfo), ConnState: limitUnsentBytes,
 	}
 }
 

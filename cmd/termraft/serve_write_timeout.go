@@ -1,8 +1,11 @@
 package main
 
 import (
+	"net"
 	"net/http"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/listen"
 )
 
 // An HTTP client must accept each httpChunkBytes of a response within httpChunkTimeout, or is disconnected. The timeout
@@ -11,6 +14,13 @@ const (
 	httpChunkBytes   = 64 << 10
 	httpChunkTimeout = 5 * time.Minute
 )
+
+// limitUnsentBytes keeps the socket's buffer from hiding a slow client's progress from httpChunkTimeout.
+func limitUnsentBytes(conn net.Conn, state http.ConnState) {
+	if state == http.StateNew {
+		listen.LimitUnsentBytes(conn)
+	}
+}
 
 // limitWriteTime renews the write deadline for each chunk. http.Server.WriteTimeout alone would limit the whole response,
 // and a backup or a change can take hours.

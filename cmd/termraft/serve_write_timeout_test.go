@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
@@ -69,21 +68,26 @@ func TestSlowHTTPClientGetsTheWholeResponseOfASlowHandler(t *testing.T) {
 	})
 }
 
-// The client passes each block on to a consumer before it reads the next. See journal/bugs/slow-backup-consumer.md.
+// slowWriter accepts 512 bytes a second.
+type slowWriter struct{}
+
+func (slowWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / 512)
+	return len(data), nil
+}
+
+// The verification of a backup reads blocks of 1 MiB. See journal/bugs/slow-backup-consumer.md.
 func TestHTTPClientWithASteadyConsumerStaysConnected(t *testing.T) {
-	knownissue.ExpectFailure(t, "the response ends in block", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			const blockBytes, bytesPerSecond = 1 << 20, 1 << 10
-			conn, writeErrors := requestLargeResponse(t, 0)
-			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			require.NoError(t, err)
-			for index := range largeResponseBytes / blockBytes {
-				if _, err = io.CopyN(io.Discard, response.Body, blockBytes); err != nil {
-					t.Fatalf("the response ends in block %d: %v", index, err)
-				}
-				time.Sleep(blockBytes / bytesPerSecond * time.Second)
+	synctest.Test(t, func(t *testing.T) {
+		conn, writeErrors := requestLargeResponse(t, 0)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		body, block := newSteadyTeeReader(response.Body, slowWriter{}), make([]byte, 1<<20)
+		for index := range largeResponseBytes / len(block) {
+			if _, err = io.ReadFull(body, block); err != nil {
+				t.Fatalf("the response ends in block %d: %v", index, err)
 			}
-			require.NoError(t, <-writeErrors, response.Body.Close())
-		})
+		}
+		require.NoError(t, <-writeErrors, response.Body.Close())
 	})
 }
