@@ -34,8 +34,9 @@ type clientWatch struct {
 // lacks the next event, and waits through outages.
 //
 // It ends only with one error: that of ctx, [ErrClientClosed], [ErrGroupNotFound], access.ErrForbidden, termraft.ErrNotWatchable,
-// termraft.ErrTooLarge, [ErrApplication] for a state that cannot be listed, or the refusal of all its replicas' addresses by
-// another cluster, as after a restore. [ClientConfig].ObserveAttempt sees the failures that it waits through. The caller owns each Data.
+// termraft.ErrTooLarge, [ErrApplication] for a state that cannot be listed, or a refusal. That needs every replica to be unreachable, and
+// a majority of them to answer as another cluster, as after a restore, or to fail the check of a certificate, which is access.ErrForbidden.
+// [ClientConfig].ObserveAttempt sees the failures that it waits through. The caller owns each Data.
 func (c *Client) WatchEvents(
 	ctx context.Context, group termraft.GroupID, keys termraft.KeySet, after termraft.Cursor,
 ) iter.Seq2[termraft.Event, error] {

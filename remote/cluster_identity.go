@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-
-	"github.com/lorimer-scheduling/termraft"
 )
 
 // reportsIncarnation is the term of a reply to the handshake whose index is the host's incarnation. The server of an
@@ -38,20 +36,6 @@ func (c *clusterIdentity) admitHost(reply *wireReply) error {
 	}
 	c.id, c.incarnation = id, cmp.Or(c.incarnation, incarnation)
 	return nil
-}
-
-// checkReplicasRemain returns an error if the addresses of all replicas of group lead to another cluster, as after a restore.
-func (c *Client) checkReplicasRemain(group termraft.GroupID) (err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if route := c.routes[group]; route != nil {
-		for _, replica := range route.replicas {
-			if err = replica.dialErr; !errors.Is(err, errOtherCluster) {
-				return nil
-			}
-		}
-	}
-	return err
 }
 
 // getIncarnation returns the incarnation of the host, or zero. It never changes once it is set.
