@@ -89,8 +89,8 @@ func runBackup(command *cobra.Command, flags *backupFlags, path string) error {
 	})
 }
 
-// newSteadyTeeReader is io.TeeReader with small reads. A slow output would otherwise take minutes for each, during which the host sees
-// no progress, and disconnects; see httpChunkTimeout.
+// newSteadyTeeReader is io.TeeReader with small reads. Large ones make Linux grow the socket's receive buffer, and reopen its window in
+// steps that a slow output does not take within httpChunkTimeout, so that the host disconnects.
 func newSteadyTeeReader(body io.Reader, output io.Writer) io.Reader {
 	return io.TeeReader(smallReader{body}, output)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -68,10 +69,13 @@ func TestSlowHTTPClientGetsTheWholeResponseOfASlowHandler(t *testing.T) {
 	})
 }
 
-// slowWriter accepts 512 bytes a second.
+// slowWriter accepts 512 bytes a second. It refuses the data of a read that is large enough to grow a real socket's receive buffer.
 type slowWriter struct{}
 
 func (slowWriter) Write(data []byte) (int, error) {
+	if len(data) > 32<<10 {
+		return 0, fmt.Errorf("a read has returned %d bytes, expected at most 32 KiB", len(data))
+	}
 	time.Sleep(time.Duration(len(data)) * time.Second / 512)
 	return len(data), nil
 }
