@@ -215,19 +215,27 @@ func (a *Agent) isRecoveryWithheld(r *replica) bool {
 	switch {
 	case !stored.IsChecked:
 		return true
-	case !state.isComplete && (!isSameCatalog || !r.isRecoveryRejected() || state.checkedAt == 0 || r.recordAt < state.checkedAt):
+	case !state.isComplete && (!isSameCatalog || !a.isRecoveryRejected(r) || state.checkedAt == 0 || r.recordAt < state.checkedAt):
 		return true
-	case isSameCatalog && r.isRecoveryRejected():
+	case isSameCatalog && a.isRecoveryRejected(r):
 		return false // the answer makes r halt
 	}
 	return len(state.advancedHosts[r.id]) > 0 || a.checkRecordedHosts(r) != nil
 }
 
 // isRecoveryRejected reports whether the catalog will keep the record of r when it hears of its recovery.
-func (r *replica) isRecoveryRejected() bool {
+func (a *Agent) isRecoveryRejected(r *replica) bool {
 	record, recovered := cmp.Or(r.record, &absentRecord), catalogstate.DescribeMembership(r.summary.Latest, true)
 	return record.IsRecoveryOfPredecessor(recovered.Lineage) ||
-		wire.AreRelatedByRecovery(record.Lineage, recovered.Lineage) && !record.MayBeRecoveredAs(&recovered)
+		wire.AreRelatedByRecovery(record.Lineage, recovered.Lineage) && !record.MayBeRecoveredAs(&recovered, a.listReportedLostHosts(r))
+}
+
+// listReportedLostHosts returns catalogstate.Report.LostHosts for r. A catalog member of an earlier release could not apply that.
+func (a *Agent) listReportedLostHosts(r *replica) []wire.HostID {
+	if a.findRecovery(r) == nil || a.registry.GetMinProtocolVersion() < catalogstate.Protocol7Rules {
+		return nil
+	}
+	return catalogstate.SortHosts(a.listRecoveryLostHosts())
 }
 
 const repeatRecoveryAdvice = "stop them and this host, and repeat the recovery on each with all their reports, or name them as lost"
@@ -239,7 +247,7 @@ var errRecoveryOfDestroyedGroup = errors.New("this replica was recovered from a 
 // recovery knew nothing, or shows that the recovered group was destroyed.
 func (a *Agent) checkRecordedHosts(r *replica) error {
 	stored, record := a.findRecovery(r), r.record
-	if stored == nil || record == nil || record.Lineage == r.summary.Latest.Lineage || r.isRecoveryRejected() {
+	if stored == nil || record == nil || record.Lineage == r.summary.Latest.Lineage || a.isRecoveryRejected(r) {
 		return nil
 	}
 	if slices.Contains(record.DestroyedLineages, stored.Replaced[r.id]) {

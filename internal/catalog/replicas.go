@@ -242,6 +242,7 @@ func (a *Agent) addReplicas(e *exchange) {
 		if r.sent = a.findUnreported(r); r.sent != nil {
 			reported := r.buildReport(r.sent)
 			reported.VoterCount = a.getRestoredVoterCount(r.id)
+			reported.LostHosts = a.listReportedLostHosts(r)
 			c.Reports = append(c.Reports, reported)
 		}
 		if enrollment := a.findMissingEnrollment(r); enrollment != nil {

@@ -123,7 +123,7 @@ func (barriers readinessBarriers) filterUnready(ctx context.Context, replicas []
 	for _, replica := range replicas {
 		barrier, isStarted := barriers[replica]
 		switch view := replica.Handle.GetView(); {
-		case view.Stopped || view.Removed:
+		case view.Stopped || view.Removed || view.IsSpareCopy:
 		case isStarted:
 			started = append(started, barrier)
 		case replica.hasFinalRole(view) && !view.Membership.IsJoint() && view.Leader != 0 && view.Err == nil:

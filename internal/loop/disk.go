@@ -78,6 +78,8 @@ type storedState struct {
 	deletions, writingDeletions []deletion
 	// heldDeletions wait for the snapshot that replaces a retained log.
 	heldDeletions []deletion
+	// isSpareCopy says that the recovered group has served without this host, and with one voter.
+	isSpareCopy bool
 }
 
 type storedSnapshot struct {

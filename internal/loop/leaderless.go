@@ -52,6 +52,8 @@ func (l *Loop) getStatusError(r *replica) error {
 				"start its host on a new restore of the backup, and keep both that and any directory that it has used since; "+
 				"return to that one only if the catalog has no majority and all groups of that host commit without it; "+
 				"empty this host instead only if all its groups commit without it", hosts)
+		} else if r.isSpareCopy() {
+			groupErr = errSpareCopy
 		} else if r.stored.heldDeletions != nil || r.raft.IsRetained() && (reason != raft.LeaderlessForeignLeader || r.id == wire.CatalogGroup) {
 			groupErr = errLogRetained
 		} else if reason == raft.LeaderlessNotVoter { // it names no cause

@@ -12,6 +12,12 @@ var errLogRetained = errors.New("a recovery has chosen the log of another host, 
 	"host leads the group; start that host, whose status says what it waits for; if it cannot serve, repeat " +
 	"`termraft recover` with new reports, or with it among the lost hosts")
 
+var errSpareCopy = errors.New("this host is no member of the recovered group, and keeps its earlier log until that " +
+	"group has a second voter; start the lost hosts with empty data directories")
+
+// isSpareCopy reports whether r has no part in its group, and only keeps a log from which the recovery could be repeated.
+func (r *replica) isSpareCopy() bool { return r.stored.isSpareCopy && r.raft.IsRetained() }
+
 // handleRecoveredLineage takes the current message, which is from a lineage to which r may yield.
 func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {
 	switch envelope := &l.envelope; envelope.Kind {
@@ -31,11 +37,15 @@ func (l *Loop) handleRecoveredLineage(r *replica, from *raft.Link) {
 
 // deleteReplacedLog lets r join the recovered lineage. A retained replica has applied nothing, so its run continues.
 func (l *Loop) deleteReplacedLog(r *replica, m *wire.MemberQueryResponse) {
+	if r.raft.IsRefilled() && r.group != nil {
+		l.stopReplica(r, false) // its state machine has applied entries
+	}
 	switch {
-	case !r.raft.IsRetained():
+	case r.raft.GetHardState().Removed && !r.raft.IsRetained():
 		DiscardGroup{ID: r.id, Lineage: r.raft.GetMembership().Lineage}.handle(l)
 		return
 	case m.IsSoleCopy && !m.IsMember:
+		r.stored.isSpareCopy = true
 		return
 	case r.group == nil:
 		l.deleteLog(r, &request.Request{})

@@ -47,7 +47,7 @@ func (l *Loop) publishView(r *replica, isFullRefresh bool) {
 	state := task.State{
 		Term: urgent.term, Leader: urgent.leader, Membership: urgent.membership,
 		IsLeader: p.IsLeader(), IsServing: urgent.isServing, IsCampaigning: urgent.isCampaigning,
-		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved,
+		IsVoter: p.IsVoter(), Recovering: p.IsRecovering(), Removed: urgent.isRemoved, IsSpareCopy: r.isSpareCopy(),
 		HasPromotable: urgent.hasPromotable, MinAppVersion: l.computeMinAppVersion(r), Err: l.getStatusError(r),
 		IsMembershipCommitted: urgent.membership.Position.Index <= r.publishedCommit, IsRebuilding: r.getCallError(nil) != nil,
 	}

@@ -14,13 +14,19 @@ func (r *Replica) endRetention() {
 // MayYieldTo reports whether the replica has no vote to keep, and lineage is a recovery of its own. The agent replaces
 // the catalog's replica, because a recovered catalog leads before it is confirmed.
 func (r *Replica) MayYieldTo(lineage uint64) bool {
-	return (r.IsRetained() || r.state.Removed) && r.group != wire.CatalogGroup && wire.IsRecoveredLineage(lineage, r.lineage)
+	return (r.IsRetained() || r.state.Removed || r.IsRefilled()) && r.group != wire.CatalogGroup && wire.IsRecoveredLineage(lineage, r.lineage)
+}
+
+// IsRefilled reports whether the replica has entries, but neither its vote nor a leader. A leader can refill an emptied disk just
+// before it notices the loss of its majority, but cannot promote it.
+func (r *Replica) IsRefilled() bool {
+	return r.commit > 0 && r.IsRecovering() && r.GetLeader() == 0 && !r.IsRetained() && !r.state.Removed
 }
 
 // IsReplacedBy reports whether the answer m from lineage proves that the log is no longer needed.
 func (r *Replica) IsReplacedBy(lineage uint64, m *wire.MemberQueryResponse) bool {
 	last := wire.Position{Index: r.log.last, Term: r.log.findTerm(r.log.last)}
-	return r.MayYieldTo(lineage) && m.IsServing &&
+	return r.MayYieldTo(lineage) && m.IsServing && (m.IsMember || !r.IsRefilled()) &&
 		(r.state.Retention == wire.RetainUntilServed || wire.IsCoveredByRecovery(last, m.RecoveredAfter))
 }
 

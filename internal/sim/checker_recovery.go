@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/lorimer-scheduling/termraft/internal/offline"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -122,25 +121,13 @@ func (w *world) checkSurvivingEntries(l *lineageRecord, keptCount uint64, report
 	}
 }
 
-// isRecoveryRejectedAsMoved reports whether the promoted replica of g has missed a membership, and has halted with its data.
-// See journal/bugs/recovery-after-a-move-to-lost-hosts.md.
-func (w *world) isRecoveryRejectedAsMoved(g *groupRecord) bool {
-	protocol, first := w.hosts[g.membership.Voters[0].Host-1].getRaft(g), g.lineageRecord
-	for p := first.recovery.predecessor; p.recovery.predecessor != nil && !p.hasServedSinceRecovery(); p = p.recovery.predecessor {
-		first = p
-	}
-	return !g.hasServedSinceRecovery() && protocol != nil &&
-		strings.Contains(fmt.Sprint(protocol.GetHaltError()), "the catalog lists a different group") &&
-		first.recovery.predecessor.membership.Position.Index >= g.recovery.promotionIndex
-}
-
 // requireRecoveredGroups waits, without any further step of the operator, until findProblem accepts each recovered group
 // that has a majority.
 func (w *world) requireRecoveredGroups(findProblem func(*groupRecord) string) {
 	var problem string
 	if !w.runUntil(w.getCatalogBound(), func() bool {
 		return !slices.ContainsFunc(append([]*groupRecord{w.catalog}, w.groups...), func(g *groupRecord) bool {
-			if g.recovery.predecessor == nil || !w.hasIntactMajority(g) || w.isRecoveryRejectedAsMoved(g) || findProblem(g) == "" {
+			if g.recovery.predecessor == nil || !w.hasIntactMajority(g) || findProblem(g) == "" {
 				return false
 			}
 			problem = fmt.Sprintf("group %d: %s", g.id, findProblem(g))

@@ -116,6 +116,8 @@ type State struct {
 	IsVoter, Recovering, Removed, Stopped bool
 	// IsMembershipCommitted makes the end of a membership change a new state, which Group.Watch then yields.
 	IsMembershipCommitted bool
+	// IsSpareCopy says that a recovered group serves without this replica, which keeps its log for a repeated recovery.
+	IsSpareCopy bool
 	// HasPromotable says that a ChangePromote would have an effect.
 	HasPromotable bool
 	// IsRebuilding says that a halt in Err will end with the snapshot that a rebuild waits for.

@@ -1,12 +1,14 @@
-# A recovered replica halts if its group had moved to lost hosts (open)
+# A recovered replica halts if its group had moved to lost hosts
 
 Found by the simulator. A survivor missed the membership changes that moved its group to other hosts, and those were then lost. `recover`
-promotes the survivor's log. The replica halts, keeps its data, and names `backup --allow-stale`, after which `restore-group` replaces the group.
+promotes the survivor's log. The replica halted with its data, and only a backup and `restore-group` helped.
 
 **Cause.** The catalog rejects a recovery that lacks a majority of the recorded voters, because the group may run on them
-(`mayBeRecoveredAs`). It does not ask whether they are lost.
+(`MayBeRecoveredAs`). It did not ask whether they are lost.
 
-**Why it is open.** The rule is part of the catalog's `Apply`, and a catalog that has kept its majority does not store the hosts of `--lost`.
-The report would have to carry them. That was not tried.
+**Fix.** The report carries the lost hosts, which then do not count as that majority. The survivor sends it only after they have had the time to object, and
+no other host has a later membership. The rule is part of the catalog's `Apply`, so the field waits for the finalization of protocol 7. Before that, the replica still halts.
 
-**Test.** `TestRecoveredGroupServesAfterAMoveToHostsThatAreLost`, which is expected to fail.
+**Cost.** A field in the report.
+
+**Test.** `TestRecoveredGroupServesAfterAMoveToHostsThatAreLost`. The simulator's checker no longer excuses this halt.

@@ -45,19 +45,3 @@ func TestRepeatedRegistrationsEvictNoOtherClient(t *testing.T) {
 		})
 	})
 }
-
-// See journal/bugs/survivor-that-missed-its-removal.md.
-func TestSurvivorThatMissedItsRemovalIsReadyAfterARecovery(t *testing.T) {
-	knownissue.ExpectFailure(t, "host 1 is not ready", func(t *testing.T) {
-		runMissedMove(t, 3, 1, func(c *directoryCluster) {
-			c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
-			c.startHosts(1)
-			c.expectNoAnswers(1, 1)
-			c.recoverSurvivors([]hostID{1, 4}, 2, 3)
-			c.waitForCommands(4, 1, "first", "second")
-			if err := c.hosts[1].WaitReady(newTimeout(c.T, 6*recoveryBound)); err != nil {
-				c.Errorf("host 1 is not ready although group 1 serves: %v", err)
-			}
-		})
-	})
-}

@@ -1,8 +1,11 @@
 package termraft_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 func TestRecoveryTakesTheNewerLogOfARemovedSurvivor(t *testing.T) {
@@ -125,5 +128,57 @@ func TestRecoveryKeepsTheVotesOfRunningReplacementDisks(t *testing.T) {
 		c.recoverSurvivors([]hostID{1}, 2, 3)
 		time.Sleep(2 * recoveryBound)
 		c.restartHosts(1, 2, 3)
+	})
+}
+
+// See journal/bugs/refilled-disk-does-not-rejoin-a-recovery.md.
+func TestDisksThatWereRefilledWithoutAMajorityRejoinARecoveredGroup(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.usesCallback = true
+		c.restartHosts(1, 2, 3)
+		time.Sleep(recoveryBound)
+		c.checkError(c.getGroup(1, 1).TransferLeadership(c.newContext(), 1))
+		c.wipeHosts(2, 3)
+		c.startHosts(2, 3)
+		time.Sleep(2 * recoveryBound)
+		if status := c.getGroup(2, 1).Status(); !status.Recovering || status.CommitIndex == 0 {
+			c.Fatalf("host 2 has the status %+v, expected a refilled replica without a vote", status)
+		}
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		time.Sleep(4 * recoveryBound)
+		for _, host := range c.hostIDs {
+			c.checkError(c.hosts[host].WaitReady(newTimeout(c.T, 6*recoveryBound)))
+		}
+		c.stopHosts(1)
+		c.waitForCommands(2, 1, "first")
+	})
+}
+
+func TestRefilledDatabasesRejoinARecoveredGroup(t *testing.T) {
+	runDatabaseDeployment(t, func(c *databaseDeployment) {
+		c.checkError(c.getGroup(1, databaseGroup).TransferLeadership(c.newContext(), 1))
+		c.wipeHosts(2, 3)
+		c.databases[2], c.databases[3] = &commandDatabase{}, &commandDatabase{}
+		c.startDatabaseHosts(2, 3)
+		time.Sleep(2 * recoveryBound)
+		if status := c.getGroup(2, databaseGroup).Status(); !status.Recovering || status.CommitIndex == 0 {
+			c.Fatalf("host 2 has the status %+v, expected a refilled replica without a vote", status)
+		}
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		c.startDatabaseGroups(1)
+		time.Sleep(4 * recoveryBound)
+
+		// The log stays on the disk until the recovered group's snapshot replaces it.
+		c.stopHosts(3)
+		if !slices.ContainsFunc(c.inspectDisks(3)[0].Replicas, func(r termraft.ReplicaReport) bool {
+			return r.Group == databaseGroup && r.CommitIndex > 0
+		}) {
+			c.Error("host 3 has deleted its log while the recovered group had one copy")
+		}
+		c.startDatabaseHosts(3)
+		time.Sleep(2 * recoveryBound)
+		c.startDatabaseGroups(2, 3)
+		c.commitToDatabases("second")
+		c.expectCommandsEverywhere("first", "second")
 	})
 }

@@ -203,3 +203,42 @@ func TestRecoveryWaitsForTheAddressOfALostHost(t *testing.T) {
 		c.waitForCommands(1, 1, "first")
 	})
 }
+
+// See journal/bugs/survivor-that-missed-its-removal.md.
+func TestSurvivorThatMissedItsRemovalIsReadyAfterARecovery(t *testing.T) {
+	runMissedMove(t, 3, 1, func(c *directoryCluster) {
+		c.expectRecovery(1, nil, []hostID{2, 3}, 1, 0)
+		c.startHosts(1)
+		c.expectNoAnswers(1, 1)
+		c.recoverSurvivors([]hostID{1, 4}, 2, 3)
+		c.waitForCommands(4, 1, "first", "second")
+		if err := c.hosts[1].WaitReady(newTimeout(c.T, 6*recoveryBound)); err != nil {
+			c.Errorf("host 1 is not ready although group 1 serves: %v", err)
+		}
+	})
+}
+
+// See journal/bugs/recovery-after-a-move-to-lost-hosts.md.
+func TestRecoveredGroupServesAfterAMoveToHostsThatAreLost(t *testing.T) {
+	runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4}}, func(c *directoryCluster) {
+		c.startGroup(5, 2, nil)
+		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 5))
+		time.Sleep(recoveryBound)
+		c.startGroup(3, 2, nil)
+		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 3))
+		time.Sleep(recoveryBound)
+		c.stopHosts(3)
+		c.startGroup(2, 2, nil)
+		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 2))
+		time.Sleep(recoveryBound)
+		for _, host := range listHosts(3, 5) {
+			c.checkError(c.getGroup(2, 2).RemoveMember(c.newContext(), host))
+		}
+		time.Sleep(recoveryBound)
+		c.stopHosts(2, 4, 5)
+		c.startHosts(3)
+		c.recoverSurvivors([]hostID{1, 3}, 2, 4, 5)
+		c.startGroup(3, 2, nil)
+		c.waitForCommands(3, 2, "first")
+	})
+}

@@ -44,6 +44,8 @@ type Report struct {
 	VoterCount int `json:"voter_count,omitempty"`
 	// LeaderZones is from a backup too.
 	LeaderZones []string `json:"leader_zones,omitempty"`
+	// LostHosts lists the hosts without which an operator has recovered the group. It is set only once protocol 7 is finalized.
+	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 }
 
 // Registration says that the host has reported all its stored replicas.

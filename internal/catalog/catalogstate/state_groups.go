@@ -253,7 +253,7 @@ func (s *State) acceptsReport(host wire.HostID, r *GroupRecord, reported *Report
 	}
 	// A group that was created again continues no membership of its predecessor, so only the terms order them.
 	return storage.HasTermJump(reported.Term, r.Term) &&
-		(!wire.AreRelatedByRecovery(r.Lineage, reported.Lineage) || r.MayBeRecoveredAs(&reported.Members))
+		(!wire.AreRelatedByRecovery(r.Lineage, reported.Lineage) || r.MayBeRecoveredAs(&reported.Members, reported.LostHosts))
 }
 
 // disprovesRecovery reports whether recovered continues an outdated replica of running, which has kept its majority. A
@@ -262,14 +262,14 @@ func (s *State) disprovesRecovery(running, recovered *Members) bool {
 	if !storage.IsRecoveryOf(recovered.Lineage, recovered.Term, running.Lineage, running.Term) {
 		return false
 	}
-	withLostHosts := *recovered
+	var lostHosts []wire.HostID
 	for _, host := range running.Voters {
 		// A lost host may have rejoined with an empty directory before the report arrived.
 		if record := s.Hosts[host]; record.State == HostLost || record.JoinedAt.Lineage == s.Lineage {
-			withLostHosts.Others = append(slices.Clip(withLostHosts.Others), host)
+			lostHosts = append(lostHosts, host)
 		}
 	}
-	return !running.MayBeRecoveredAs(&withLostHosts)
+	return !running.MayBeRecoveredAs(recovered, lostHosts)
 }
 
 // IsRecoveryOfPredecessor reports whether lineage continues a destroyed group with this id, and not the recorded one. A
@@ -299,11 +299,11 @@ func (r *GroupRecord) drawLineage(random *rand.Rand, rules Versioning) uint64 {
 }
 
 // MayBeRecoveredAs reports whether recovered can be the successor of the group with m. It cannot if it continues an
-// older membership, of which that group has since replaced a majority.
-func (m *Members) MayBeRecoveredAs(recovered *Members) bool {
+// older membership, of which that group has since replaced a majority with hosts that are not lost.
+func (m *Members) MayBeRecoveredAs(recovered *Members, lostHosts []wire.HostID) bool {
 	otherCount := 0
 	for _, host := range m.Voters {
-		if !recovered.HasHost(host) {
+		if !recovered.HasHost(host) && !slices.Contains(lostHosts, host) {
 			otherCount++
 		}
 	}

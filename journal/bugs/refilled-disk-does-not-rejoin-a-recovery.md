@@ -1,0 +1,11 @@
+# A lost host that already runs with an empty disk does not rejoin a recovered group
+
+- **Found by:** a model that followed the manual as a new user. Its supervisor had restarted the two lost hosts at once.
+- **Symptom:** After `recover --lost 2,3` on host 1, the other two reported "another host leads a different group with this id", and stayed unready.
+- **Cause:** Of 32 orders of the steps, only those failed in which the survivor ran when the empty disks arrived. It still led for up to an election timeout,
+  and refilled them, but could not promote them without a majority. So they had the replaced lineage, and only a retained or a removed replica gave way to a recovery.
+- **Fix:** A refilled replica without a vote and without a leader gives way too, once the recovered group serves, lists its host and has all its entries.
+  A lost host that returns with its data looks the same after its fence. So the log stays on the disk until a snapshot replaces it, if the group has one voter.
+  A first version deleted it at once, also on a host that was no member, which `TestSecondRecoveryKeepsTheFencesOfTheFirst` caught.
+- **Cost:** Its state machine has applied entries, so the host stops the replica. A program without `Config.OnUnknownGroup` must start it again.
+- **Test:** `TestDisksThatWereRefilledWithoutAMajorityRejoinARecoveredGroup`, `TestRefilledDatabasesRejoinARecoveredGroup`.
