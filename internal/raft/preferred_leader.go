@@ -15,9 +15,9 @@ func (r *Replica) isPreferredLeader(host wire.HostID) bool {
 
 // recordLeaderZones reports whether stamp is of a request for leader zones that no earlier hint or transfer has known.
 func (r *Replica) recordLeaderZones(stamp wire.CatalogStamp) (isNew bool) {
-	isNew = stamp.IsNewerThan(r.discovery.leaderZones)
-	if isNew {
-		r.discovery.leaderZones = stamp
+	if known := &r.discovery.leaderZones; stamp.IsNewerThan(*known) {
+		isNew = stamp.Epoch != known.Epoch // a rebuilt catalog keeps the request, and its epoch, under another lineage
+		*known = stamp
 	}
 	return isNew
 }

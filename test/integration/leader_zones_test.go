@@ -212,3 +212,25 @@ func TestSetLeaderZonesRequiresTheFinalization(t *testing.T) {
 		c.expectErrorText(c.hosts[1].SetLeaderZones(c.newContext(), 1, []string{"east"}), `no host has the zone "east"`)
 	})
 }
+
+// See journal/bugs/rebuild-undoes-a-transfer.md.
+func TestTransferOutlastsARebuildOfTheCatalogUntilNewLeaderZones(t *testing.T) {
+	runDeployment(t, 8, placement{1: listHosts(6, 8)}, func(c *directoryCluster) {
+		c.configure = func(config *termraft.Config) { config.Zone = fmt.Sprint("zone-", config.HostID) }
+		c.restartHosts(6, 7, 8)
+		time.Sleep(recoveryBound)
+		expectLeader := func(expected hostID) {
+			c.Helper()
+			time.Sleep(leaderReturnBound)
+			expectEqual(c.T, "the leader of group 1", c.getGroup(6, 1).Status().Leader, expected)
+		}
+		c.checkError(c.hosts[6].SetLeaderZones(c.newContext(), 1, []string{"zone-7"}))
+		expectLeader(7)
+		c.checkError(c.getGroup(6, 1).TransferLeadership(c.newContext(), 6))
+		c.stopHosts(1, 2, 3)
+		c.checkError(c.hosts[4].RebuildCatalog(c.newContext(), 1, 2, 3))
+		expectLeader(6)
+		c.checkError(c.hosts[6].SetLeaderZones(c.newContext(), 1, []string{"zone-8"}))
+		expectLeader(8)
+	})
+}
