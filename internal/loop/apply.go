@@ -20,6 +20,8 @@ type applier struct {
 	// isWaiting says that a restore or a disk read is outstanding. Nothing is dispatched before retryAt either.
 	isWaiting bool
 	retryAt   time.Duration
+	// isQueued says that the replica waits in Loop.replays, and isExpedited that it does so in both queues.
+	isQueued, isExpedited bool
 	// isRestoreRequired says that a restore has started and none has succeeded since, so the state may be partial.
 	isRestoreRequired bool
 	// isCapturing says that StateMachine.Snapshot has yet to return. Entries wait in the log, which can evict them.
@@ -100,7 +102,7 @@ func (l *Loop) dispatchApply(r *replica) {
 	if r.stored.hasSnapshot() || r.raft.GetApplied() < a.dispatched {
 		return
 	}
-	a.isWaiting = true
+	a.isWaiting, a.isQueued = true, true
 	l.replays.RequestChunk(r.group)
 }
 

@@ -148,6 +148,10 @@ func (event SetHint) handle(l *Loop) {
 			l.receiver.Abandon(r.id)
 		}
 		r.creationErr = event.Err
-		l.markDirty(r)
+		if r.isAsleep && l.hasManyGroups() && r.raft.GetLeader() == 0 && r.raft.GetHaltError() == nil && !event.Hint.IsDestroyed {
+			l.queueFlush(r) // a host that has returned gets the hints of all its groups at once
+		} else {
+			l.markDirty(r)
+		}
 	}
 }

@@ -38,6 +38,13 @@ func (l *Loop) finishFrames() {
 	e.Outgoing = held
 }
 
+// tickPacing precedes the replicas' ticks.
+func (l *Loop) tickPacing() {
+	for p := range l.peers.ListRecentPeers {
+		l.environment.TickPacing(p.Link, p.Health.GetProcessedTime())
+	}
+}
+
 // tickPeers sends one heartbeat frame to each host that shares a group with this one. It runs after the replicas'
 // ticks, which have added their heartbeats.
 func (l *Loop) tickPeers() {
@@ -45,6 +52,9 @@ func (l *Loop) tickPeers() {
 		if l.isShared(link) && !l.environment.OmitsHeartbeats {
 			l.peers.RequestHeartbeat(l.peers.GetPeer(link))
 			l.tickExchange(l.peers.GetPeer(link))
+		}
+		if l.isShared(link) && link.AwaitsEcho() {
+			l.peers.RequestHello(l.peers.GetPeer(link), wire.LaneControl)
 		}
 		l.publishGroupPeer(l.peers.GetPeer(link))
 	}

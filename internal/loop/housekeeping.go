@@ -137,6 +137,9 @@ func (l *Loop) hasNothingInProgress(r *replica) bool {
 	if isLeaderless {
 		last = r.raft.GetCommit() // only a leader can decide on the later entries
 	}
+	if isLeaderless && r.applier.isQueued {
+		last = r.raft.GetApplied() // after a restart, the housekeeping of the whole queue would leave no time for the replay
+	}
 	if r.hasWorkUpTo(last) || r.raft.GetFirstInMemory() <= last && !isLeaderless {
 		return false
 	}

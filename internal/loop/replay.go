@@ -19,9 +19,20 @@ func (l *Loop) expireReplayChunk(r *replica) {
 
 func (l *Loop) startReplays() {
 	for group := l.replays.TakeNext(); group != nil; group = l.replays.TakeNext() {
-		if r := l.findRunning(group); r != nil {
+		if r := l.findRunning(group); r != nil && r.applier.isQueued {
+			r.applier.isQueued, r.applier.isExpedited = false, false
+			l.requestHousekeeping(r)
 			l.startReplayChunk(r)
 		}
+	}
+}
+
+// expediteReplay lets r pass the leaderless replicas that wait for a chunk after a restart. Until it has one, it fails its calls,
+// and needs heartbeats.
+func (l *Loop) expediteReplay(r *replica) {
+	if a := &r.applier; a.isQueued && !a.isExpedited && l.hasManyGroups() && (r.hasCalls || r.raft.GetLeader() != 0) {
+		a.isExpedited = true
+		l.replays.ExpediteChunk(r.group)
 	}
 }
 

@@ -175,6 +175,9 @@ func (l *Loop) flushReplica(r *replica) {
 	}
 	if r.hasCalls {
 		r.calls.Flush(r.applier.isRestoreRequired)
+		if l.hasManyGroups() && r.calls.CountRequests() > 0 {
+			r.raft.ReportWaitingCall()
+		}
 	} else {
 		r.raft.Flush()
 	}
@@ -183,6 +186,7 @@ func (l *Loop) flushReplica(r *replica) {
 	}
 	r.publishCommit()
 	l.dispatchApply(r)
+	l.expediteReplay(r)
 	l.watchApply(r)
 	l.collectRequestedWork(r)
 	l.queueWrite(r)

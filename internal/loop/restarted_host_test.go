@@ -18,6 +18,10 @@ type restartedHost struct {
 // newRestartedHost returns a host that has recovered groupCount logs of lastIndex entries, none known to be committed.
 // It has found both of its peers down.
 func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *restartedHost {
+	return newRestartedHostWithCommit(host, groupCount, lastIndex, 0)
+}
+
+func newRestartedHostWithCommit(host wire.HostID, groupCount int, lastIndex, commitIndex uint64) *restartedHost {
 	first := wire.Position{Index: 1, Term: 1}
 	membership := &wire.Membership{Position: first, Lineage: 1, Voters: []wire.Member{
 		{Host: 1, Replica: 1}, {Host: 2, Replica: 2}, {Host: 3, Replica: 3},
@@ -30,7 +34,7 @@ func newRestartedHost(host wire.HostID, groupCount int, lastIndex uint64) *resta
 		h.groups = append(h.groups, group)
 		h.input.Events = append(h.input.Events, StartGroup{Group: group})
 		stored.Groups = append(stored.Groups, wire.StoredGroup{
-			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex,
+			ID: group.ID, HardState: wire.HardState{Replica: wire.ReplicaID(host), Term: 1}, LastIndex: lastIndex, CommitIndex: commitIndex,
 			TermStarts: []wire.Position{first}, Memberships: []*wire.Membership{membership},
 		})
 	}

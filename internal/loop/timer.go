@@ -133,6 +133,7 @@ func (l *Loop) tick() {
 	t.hasWork = false
 	t.tickAt = e.Now + time.Duration(t.intervalCount)*e.GetHeartbeatInterval()
 	l.planHeartbeats()
+	l.tickPacing()
 	l.dropStaleReads()
 	e.TickBatches()
 	l.tickReadQueries()
@@ -173,6 +174,9 @@ func (l *Loop) tickReplica(r *replica) bool {
 		l.releaseFinishedSlots(r)
 		if l.sleepIfIdle(r) {
 			return false
+		}
+		if r.raft.HasDeferredRejoin() {
+			l.queueInWindow(rejoinWindow, r)
 		}
 		if needsFlush {
 			l.markDirty(r)

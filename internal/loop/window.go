@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
+	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // One event can give every group of a host work: a failed peer, its return, or a drain. Done at once, that work makes the
@@ -142,6 +144,7 @@ func (l *Loop) beginWindowWork(kind windowKind, r *replica) bool {
 		if r.raft.GetLastIndex() == 0 {
 			return l.runElectionTimer(r) && !r.raft.IsDormant()
 		}
+		r.raft.BeginRejoins()
 		l.wakeForTick(r)
 		return r.raft.HasUnsettledFollower()
 	default:
@@ -149,6 +152,27 @@ func (l *Loop) beginWindowWork(kind windowKind, r *replica) bool {
 		r.raft.YieldToBetterHost()
 		return r.raft.IsLeader() && l.isIneligible()
 	}
+}
+
+// handleWaitingCall begins the deferred work of r, for which a call on the host of from waits.
+func (l *Loop) handleWaitingCall(r *replica, from *raft.Link) {
+	r.raft.AwaitLeader()
+	switch {
+	case r.raft.HasFollowerOn(from) && l.takeUrgentSlot(rejoinWindow, r):
+		l.wakeForTick(r)
+		r.raft.BeginRejoinOf(from)
+	case r.raft.MustCampaignFor(wire.Member{Host: from.Host, Replica: l.envelope.From}) && l.takeUrgentSlot(electionWindow, r):
+		l.watchElection(r)
+	}
+}
+
+// takeUrgentSlot reports whether r has a slot, which it takes ahead of the waiting replicas. Urgent work can fill a second window, but
+// no more: each rejoin of an emptied replica costs all members a change of membership. A query that finds no slot is repeated.
+func (l *Loop) takeUrgentSlot(kind windowKind, r *replica) bool {
+	if !r.hasSlot(kind) && l.windows[kind].usedCount < 2*l.getWindowSize(kind) {
+		l.takeSlot(kind, r)
+	}
+	return r.hasSlot(kind)
 }
 
 // hasWindowWork reports whether the next step would admit a replica.

@@ -161,6 +161,7 @@ func (r *Replica) DropPeerAnnouncements(link *Link) bool {
 func (r *Replica) DropAnnouncements(link *Link) bool {
 	if f := r.findFollowerOn(link); f != nil {
 		f.hasAnnouncement = false
+		r.deferRejoin(f)
 	}
 	return r.DropPeerAnnouncements(link)
 }

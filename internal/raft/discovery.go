@@ -65,7 +65,8 @@ func (r *Replica) SetHint(hint Hint) {
 	if hint.IsDestroyed && r.log.last == 0 {
 		r.markEmptyAsRemoved()
 	}
-	if r.GetLeader() == 0 {
+	// An emptied host gets the hints of all its groups at once. If those are many, their timers ask, through a window.
+	if r.GetLeader() == 0 && (r.log.last > 0 || !r.environment.hasManyGroups()) {
 		r.queryHintedHosts()
 	}
 }
@@ -114,6 +115,13 @@ func (r *Replica) sendMemberQueries() {
 		SendTo(r, link, 0, wire.LaneControl, wire.MemberQuery{})
 	}
 	r.queryHintedHosts()
+}
+
+// listQueriedHosts returns the recipients of sendMemberQueries.
+func (r *Replica) listQueriedHosts() []wire.HostID {
+	hosts := append(r.membership.ListHosts(), r.discovery.hint.Hosts...)
+	slices.Sort(hosts)
+	return slices.DeleteFunc(slices.Compact(hosts), func(host wire.HostID) bool { return host == r.environment.Host })
 }
 
 func (r *Replica) queryHintedHosts() {

@@ -202,8 +202,13 @@ func (r *Replica) isSteady() bool {
 		return r.following.leader != nil && !r.following.leader.Suspected || r.IsDormant()
 	}
 	needsMatchOrOffer := func(f *follower) bool { return f.mode != modeReplicate && r.isResponsive(f) }
-	return len(l.reads.pending)+len(l.checks) == 0 && l.transfer.deadline == 0 && !r.snapshotRequested &&
-		!slices.ContainsFunc(l.followers, needsMatchOrOffer)
+	return !r.awaitsResponses() && !r.snapshotRequested && !slices.ContainsFunc(l.followers, needsMatchOrOffer)
+}
+
+// awaitsResponses reports whether a read, a redundancy check or a transfer of the leader is in progress.
+func (r *Replica) awaitsResponses() bool {
+	l := r.leadership
+	return len(l.reads.pending)+len(l.checks) > 0 || l.transfer.deadline != 0
 }
 
 // Flush sends what the calls since the last Flush have made due. Deferring it batches entries and acknowledgements.

@@ -61,6 +61,8 @@ type follower struct {
 	// announcement, or zero.
 	hasAnnouncement bool
 	supportStep     uint64
+	// awaitsRejoin says that the follower gets no heartbeat while the leader has a quorum without it. See pacing.go.
+	awaitsRejoin bool
 
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.
@@ -344,10 +346,11 @@ func (r *Replica) tickReplication(f *follower) {
 	isWaiting := len(f.inflight) > 0 && e.Now-f.progressAt >= e.GetHeartbeatInterval()
 	switch {
 	case f.mode != modeReplicate:
-		f.paused = false
+		f.paused = f.paused && r.isResponsive(f) && (f.awaitsRejoin || !r.admitRepetition(f.link))
 	case f.link.Down || e.Now-max(f.getContactTime(), r.leadership.startedAt) >= e.ElectionTimeout:
 		r.startMatchSearch(f, r.log.last)
-	case (isWaiting || f.behind) && f.next > r.log.base.Index:
+		r.deferRejoin(f)
+	case (isWaiting || f.behind) && f.next > r.log.base.Index && r.admitRepetition(f.link):
 		// The lane is FIFO, so the follower rejects this append if an earlier one was lost.
 		r.sendAppend(f, nil)
 	}

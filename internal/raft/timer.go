@@ -24,6 +24,8 @@ type electionTimer struct {
 	refused *refusedPreVote // the latest
 	// resignedUntil delays the campaigns of a leader that has resigned because its entries did not arrive.
 	resignedUntil time.Duration
+	// callReportedAt is the time of the last query of ReportWaitingCall, or zero.
+	callReportedAt time.Duration
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool
 	// needsHaltedVoters says that a campaign found no quorum without the voters that have halted.
@@ -46,7 +48,7 @@ func (r *Replica) HandleDeadline() {
 	case r.following.leader != nil || r.timer.awaited != nil:
 		r.expireLeader()
 	case r.campaign != nil && e.Now < r.campaign.expiresAt:
-		r.sendVoteRequests()
+		r.sendVoteRequests(true)
 	default:
 		r.attemptElection()
 	}

@@ -19,8 +19,8 @@ type Scheduler struct {
 	// No chunk starts while BudgetBytes are in use, or while disk reads of MaxReadBytes are in flight.
 	BudgetBytes, MaxReadBytes int
 
-	waiting, waitingCatalogs fifo.Queue[*task.Group]
-	usedBytes, readBytes     int
+	waiting, waitingCatalogs, expedited fifo.Queue[*task.Group]
+	usedBytes, readBytes                int
 }
 
 // Chunk is a replica's part of the budget.
@@ -43,11 +43,16 @@ func (s *Scheduler) RequestChunk(group *task.Group) {
 	}
 }
 
+// ExpediteChunk queues group again, ahead of the groups that only RequestChunk has queued. TakeNext returns it twice.
+func (s *Scheduler) ExpediteChunk(group *task.Group) { s.expedited.Push(group) }
+
 // TakeNext returns the next group that may start a chunk, or nil.
 func (s *Scheduler) TakeNext() *task.Group {
 	queue := &s.waiting
 	if s.waitingCatalogs.GetLength() > 0 {
 		queue = &s.waitingCatalogs
+	} else if s.expedited.GetLength() > 0 {
+		queue = &s.expedited
 	}
 	if queue.GetLength() == 0 || s.usedBytes >= s.BudgetBytes || s.readBytes >= s.MaxReadBytes {
 		return nil

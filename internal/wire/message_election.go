@@ -128,13 +128,28 @@ func DecodeIdentity(d *Decoder) Identity {
 }
 
 // MemberQuery asks a host whether it holds the group, and whether the sender was removed from it.
-type MemberQuery struct{}
+type MemberQuery struct {
+	// HasWaitingCall says that a call on the sender waits for a leader, so that the group's work must bypass the windows.
+	HasWaitingCall bool
+}
+
+func (m *MemberQuery) visitFields(c *FieldCodec) { c.VisitBool(Ignorable(1), &m.HasWaitingCall) }
 
 // Kind implements Body.
 func (MemberQuery) Kind() MessageKind { return KindMemberQuery }
 
 // AppendTo implements Body.
-func (MemberQuery) AppendTo(buffer []byte) []byte { return buffer }
+func (m MemberQuery) AppendTo(buffer []byte) []byte {
+	fields := NewFieldEncoder(buffer)
+	m.visitFields(&fields)
+	return fields.FinishList()
+}
+
+// DecodeMemberQuery reads the body of a KindMemberQuery message.
+func DecodeMemberQuery(d *Decoder) (m MemberQuery) {
+	d.ReadFields(m.visitFields)
+	return m
+}
 
 // MemberQueryResponse answers a MemberQuery. A leader also sends it to a host whose removal has committed.
 type MemberQueryResponse struct {

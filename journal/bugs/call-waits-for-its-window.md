@@ -1,10 +1,7 @@
-# A call on an emptied host or a non-voter waits for the idle groups
-
-- **Found by:** a model that tested the protocol with many groups.
-- **Symptom:** With 20,000 to 40,000 idle groups, proposals on a host with an empty disk, or on a non-voter after the leader's crash, timed
-  out for up to 8 s. On a voter they took 0.4 s.
-- **Cause:** `isElectionUrgent` sees only the calls of its own host, and neither replica can campaign. Its member query wakes no sleeping
-  leader, and makes no voter's timer urgent.
-- **Fix:** None yet, and none was tried. The query of a replica with a waiting call should carry a flag.
-- **Test:** `TestCallOnAnEmptiedHostBypassesTheRejoinWindow` and `TestCallOnANonVoterBypassesTheElectionWindow` are expected to fail, with
-  100 groups and small windows in the simulator. They pass if a voter also proposes.
+- **Fix:** Such a replica sends a member query with a flag, once in a round. The leader takes a slot ahead of the idle groups and sends a heartbeat
+  at once, and a voter without a leader takes a slot for its election. 0.5.0 skips the flag.
+- **Tried:** An unlimited bypass. With 3,000 calls a second on an emptied host with 100,000 groups, the promotions overloaded the other hosts.
+  Urgent work can now only fill a second window. Answering the flagged query, and repeating it in every tick, gave the asking host 120,000 answers a second.
+- **Cost:** One message for each member and round while a call waits without a leader, on hosts with over 2,500 groups.
+- **Tests:** `TestCallOnAnEmptiedHostBypassesTheRejoinWindow`, `TestCallOnANonVoterBypassesTheElectionWindow`,
+  `TestCallOnAResumedHostBypassesTheRejoinWindow`.
