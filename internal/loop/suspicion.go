@@ -46,6 +46,15 @@ func (l *Loop) recordBrokenLink(p *peer.Peer) {
 	}
 }
 
+// detectPause records a failure if the host has sent no heartbeat for so long that its followers have given it up. They suspect
+// it only if something has waited for it.
+func (l *Loop) detectPause() {
+	e, heartbeatsAt := &l.environment, l.timers.heartbeatsAt
+	if heartbeatsAt != 0 && e.Now-heartbeatsAt >= e.ElectionTimeout && l.monitor.GetSample().PeerCount > 0 {
+		l.recordFailure()
+	}
+}
+
 func (l *Loop) recordFailure() {
 	l.priority.RecordFailure(l.environment.Now)
 	l.updatePriority()

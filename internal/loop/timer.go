@@ -127,6 +127,7 @@ func (l *Loop) tick() {
 	e.TicksPerRound = min(1+len(l.running)/l.getGroupsPerTick(), maxTicksPerRound)
 	e.TickedAt.Store(int64(e.Now))
 	l.tickDisk()
+	l.detectPause()
 	l.tickLeadership()
 	l.peers.Tick()
 	t.intervalCount = l.selectTickIntervals()

@@ -250,9 +250,6 @@ func TestPenaltyLastsWhileTheLinksOfAHostStall(t *testing.T) {
 		s.startProposals(new([]*call), func(h *host) bool { return h.id == 2 })
 		s.runFor(electionTimeout)
 		s.getHost(2).process.pause(3 * electionTimeout / 2)
-		for _, group := range s.groups { // a pause causes a penalty only if most peers wait for an answer
-			s.getHost(1).getReplica(group).propose(0)
-		}
 		s.runFor(2 * electionTimeout)
 		for range 8 {
 			s.delayRoutes(s.getHost(2), 150*time.Millisecond)
