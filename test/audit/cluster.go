@@ -69,6 +69,7 @@ type cluster struct {
 	quietMutex     sync.RWMutex
 	sessionClients sync.WaitGroup
 	remoteClients  sync.Map // termraft.GroupID to *remote.Client
+	remoteWatches  sync.Map // termraft.GroupID to *node.EventChecker
 
 	// mutex orders the starts of processes with the changes of cuts, and guards the fields below.
 	mutex       sync.Mutex

@@ -45,6 +45,7 @@ func TestAuditFindsNoViolation(t *testing.T) {
 		"faults: power loss", "calls: ProposeOnce", "events: quiet", "faults: group creation",
 		"events: watched", "events: awaited", "events: min app version", "faults: loss of all initial voters",
 		"faults: concurrent initializations", "faults: initialization of a wiped host", "events: streamed",
+		"events: notified", "states of watches",
 	)
 }
 

@@ -47,6 +47,9 @@ func (c *cluster) waitForObservers(h *host, group termraft.GroupID, members []*h
 		c.waitForObservation(h, group, "change stream", func(r node.Reply) bool {
 			return r.Observers.StreamedCount >= reply.Observers.Count
 		})
+		c.waitForObservation(h, group, "events", func(r node.Reply) bool {
+			return r.Observers.NotifiedCount >= reply.Observers.Count
+		})
 	}
 }
 

@@ -4,6 +4,9 @@ package main
 
 import (
 	"context"
+	"encoding/binary"
+	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -35,8 +38,9 @@ func (c *cluster) startRemoteClient(group termraft.GroupID) {
 		c.abort(err)
 		return
 	}
-	c.remoteClients.Store(group, client)
 	context.AfterFunc(c.ctx, func() { _ = client.Close() }) // the error is always nil
+	c.startRemoteWatch(client, group)
+	c.remoteClients.Store(group, client)
 	for range remoteCallerCount {
 		c.sessionClients.Go(func() {
 			for ; c.ctx.Err() == nil; time.Sleep(rand.N(2 * c.CallInterval)) {
@@ -44,6 +48,39 @@ func (c *cluster) startRemoteClient(group termraft.GroupID) {
 			}
 		})
 	}
+}
+
+func (c *cluster) startRemoteWatch(client *remote.Client, group termraft.GroupID) {
+	checker := new(node.EventChecker)
+	c.remoteWatches.Store(group, checker)
+	openWatch := func(keys termraft.KeySet, after termraft.Cursor) iter.Seq2[termraft.Event, error] {
+		return client.WatchEvents(c.ctx, group, keys, after)
+	}
+	c.sessionClients.Go(func() {
+		for ; c.ctx.Err() == nil; time.Sleep(rand.N(c.ElectionTimeout / 4)) {
+			checker.CheckWatch(openWatch, c.CallInterval, func(event record.Event) {
+				event.Group = uint64(group)
+				c.writeEvent(event)
+			})
+		}
+	})
+}
+
+// waitForRemoteWatch waits until the watch of group has reached a state that client has read.
+func (c *cluster) waitForRemoteWatch(client *remote.Client, group termraft.GroupID) {
+	var read node.RemoteValue
+	c.retryUntilSuccess("remote", func() error {
+		reply := client.Do(c.ctx, remote.Request{Group: group, Operation: remote.OperationRead})
+		_, _ = binary.Decode(reply.Value.Data, binary.LittleEndian, &read) // it fails only together with the read
+		return reply.Err
+	})
+	checker, _ := c.remoteWatches.Load(group)
+	c.retryUntilSuccess("events", func() error {
+		if count := checker.(*node.EventChecker).Count.Load(); count < read.Count {
+			return fmt.Errorf("the remote watch of group %d has reached count %d, expected %d", group, count, read.Count)
+		}
+		return nil
+	})
 }
 
 // dialRemoteServer returns a connection that fails after a random time, so that the client must retry. It is reset, or
@@ -84,11 +121,12 @@ func (c *cluster) makeRemoteCall(client *remote.Client, group termraft.GroupID, 
 	return reply.Err
 }
 
-// waitForRemoteClient waits until the group's remote client, if it has one, has written and read.
+// waitForRemoteClient waits until the group's remote client, if it has one, has written, read and watched.
 func (c *cluster) waitForRemoteClient(group termraft.GroupID) {
 	if client, exists := c.remoteClients.Load(group); exists {
 		for _, isRead := range []bool{false, true} {
 			c.retryUntilSuccess("remote", func() error { return c.makeRemoteCall(client.(*remote.Client), group, isRead) })
 		}
+		c.waitForRemoteWatch(client.(*remote.Client), group)
 	}
 }

@@ -139,7 +139,7 @@ func (c *checker) countEvent(event *record.Event) {
 	case record.Apply, record.Restore, record.JobStart, record.IdentityReset, record.NoQuorum, record.Growth,
 		record.Quiet, record.Undisturbed, record.IdleElection, record.MajorityLost, record.StaleHost,
 		record.ChildEnd, record.Watched, record.Awaited, record.MinAppVersion, record.Load, record.Streamed,
-		record.Corrupted, record.VersionRequired, record.Downgraded, record.NonVoter, record.Unsynced:
+		record.Corrupted, record.VersionRequired, record.Downgraded, record.NonVoter, record.Unsynced, record.Notified:
 		c.Counts[fmt.Sprintf("events: %s", event.Kind)]++
 	}
 }

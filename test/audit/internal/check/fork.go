@@ -63,6 +63,8 @@ func (r *groupRestore) isOfDestroyedGroup(event *record.Event) bool {
 	case event.Operation == record.RemoteRead:
 		// The restored group has the backup's state, with its old term, until its first entry.
 		return isSuccessful(event) && event.Term <= r.fork.Value && event.Count != r.backupCount
+	case event.Kind == record.Notified && event.Replica == 0:
+		return event.Term <= r.fork.Value && event.Count != r.backupCount
 	}
 	return event.Replica != 0 && r.highestTerms[getReplicaKey(event)] <= r.fork.Value
 }

@@ -99,7 +99,9 @@ func (g *group) checkStates() {
 	for _, event := range g.events {
 		isServed := event.Kind == record.JobStart || event.Kind == record.End && event.Entry != 0 && event.Text == "" ||
 			isSuccessfulRead(event)
-		if event.Kind != record.Streamed && (isServed || !event.IsUnverified) && !g.hasState(event) {
+		if event.Kind == record.Notified && !g.hasState(event) {
+			g.addViolation("events", "the event's state is not that of a prefix of the log", event, g.getApplied(event.Count))
+		} else if event.Kind != record.Streamed && (isServed || !event.IsUnverified) && !g.hasState(event) {
 			g.addViolation("P2 state", "this state is not that of a prefix of the log", event, g.getApplied(event.Count))
 		}
 	}
@@ -120,11 +122,15 @@ func (g *group) checkRealTimeOrder() {
 		if isProof && applied.Count > proofs[len(proofs)-1].count {
 			proofs = append(proofs, proof{event, applied.Count})
 		}
-		if isSuccessfulRead(event) {
-			g.Counts["successful reads"]++
+		if isSynced := event.Kind == record.Notified && event.Start != 0; isSynced || isSuccessfulRead(event) {
+			rule, countName := "P6 stale read", "successful reads"
+			if isSynced {
+				rule, countName = "events", "states of watches"
+			}
+			g.Counts[countName]++
 			index := sort.Search(len(proofs)-1, func(i int) bool { return proofs[i+1].event.Time >= event.Start })
 			if latest := proofs[index]; event.Count < latest.count {
-				g.addViolation("P6 stale read", "the read lacks an entry committed earlier", event, latest.event)
+				g.addViolation(rule, "the read lacks an entry committed earlier", event, latest.event)
 			}
 		}
 		if latest := proofs[len(proofs)-1]; event.Kind == record.Begin && applied != nil &&

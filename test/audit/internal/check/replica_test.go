@@ -13,6 +13,11 @@ func (h history) addStreamed(digest, appliedCount uint64) {
 	})
 }
 
+// addNotified adds an event of a watch with the state after three entries. start is that of an EventSynced, or zero.
+func (h history) addNotified(digest uint64, start time.Duration) {
+	h.addEvent("notified", 70*ms, record.Event{Kind: record.Notified, Replica: 7, Count: 3, Digest: digest, Start: start})
+}
+
 // addDivergence corrupts the state of host 1, and reports ErrDiverged on haltedHost.
 func (h history) addDivergence(haltedHost uint64) {
 	h.addEvent("corrupted", 70*ms, record.Event{Kind: record.Corrupted})
@@ -95,6 +100,10 @@ var replicaFalsifications = []falsification{
 	{"change stream", "", func(h history) { h.addStreamed(3, 3) }},
 	{"stream with another entry", "change stream", func(h history) { h.addStreamed(4, 3) }},
 	{"stream ahead of Apply", "change stream", func(h history) { h.addStreamed(3, 2) }},
+	{"late event", "", func(h history) { h.addNotified(3, 0) }},
+	{"event of another log", "events", func(h history) { h.addNotified(4, 0) }},
+	{"state of a watch", "", func(h history) { h.addNotified(3, 40*ms) }},
+	{"stale state of a watch", "events", func(h history) { h.addNotified(3, 50*ms) }},
 	{"corrupted replica halts", "", func(h history) { h.addDivergence(1) }},
 	{"correct replica halts", "divergence", func(h history) { h.addDivergence(2) }},
 	{"older host stops at the requirement", "", func(h history) { h.addDowngrade(2, 5) }},

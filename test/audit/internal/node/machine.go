@@ -149,6 +149,7 @@ func (m *machine) applyEntry(entry termraft.Entry) (count uint64) {
 		m.writeEvent(record.Event{Kind: record.Corrupted})
 	}
 	m.publishState(record.Event{Kind: record.Apply, Entry: id, Index: entry.Index, Term: entry.Term}, next)
+	entry.EmitEvent(stateKey, next.encodeEvent())
 	if rand.IntN(4) == 0 {
 		database{m}.writeState(next) // an unsynced write may survive a crash
 	}

@@ -118,7 +118,7 @@ func (n *node) openHost() (err error) {
 		Zone: n.Zone, DeadHostTimeout: n.getDeadHostTimeout(), RejoinAtNewAddress: n.RejoinsAtNewAddress,
 		Metadata:  map[string]string{remote.AddressKey: n.RemoteAddress},
 		ClusterID: n.ClusterID, HostID: n.Host, DataDir: n.DataDirectory, Peers: n.Peers,
-		ElectionTimeout: n.ElectionTimeout, MaxPendingBytes: n.MaxPendingBytes,
+		ElectionTimeout: n.ElectionTimeout, MaxPendingBytes: n.MaxPendingBytes, MaxEventBytes: maxEventBytes,
 		MaxEntryBytes:    cmp.Or(n.MaxEntryBytes, record.MaxEntryBytes),
 		SnapshotLogBytes: n.SnapshotLogBytes, DisableLeaderBalancing: n.DisableLeaderBalancing,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})),

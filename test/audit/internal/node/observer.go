@@ -20,7 +20,7 @@ type Observers struct {
 	WatchedLeader termraft.HostID
 	// AwaitedIndex is the argument of the WaitApplied in progress, or zero.
 	AwaitedIndex uint64
-	// RunningCount is the number of the loops over Watch, WaitApplied and ReadEntries that have not ended.
+	// RunningCount is the number of the loops over Watch, WaitApplied, ReadEntries and WatchEvents that have not ended.
 	RunningCount int32
 	// LedTerm is the number of Group.CurrentTerm, or zero. MinAppVersion is that term's.
 	LedTerm, MinAppVersion uint64
@@ -28,11 +28,14 @@ type Observers struct {
 	JobTerm, ReportedJobTerm uint64
 	// Count and Corruption are those of the state. StreamedCount is the count that the change stream has reached.
 	Count, Corruption, StreamedCount uint64
+	// NotifiedCount is the count that WatchEvents has reached.
+	NotifiedCount uint64
 }
 
 type observerState struct {
 	watched                              atomic.Pointer[termraft.Status]
 	awaitedIndex, jobTerm, streamedCount atomic.Uint64
+	events                               EventChecker
 	runningCount                         atomic.Int32
 }
 
@@ -41,7 +44,7 @@ func (r *replica) sampleObservers() Observers {
 	sample := Observers{
 		Count: current.Count, Corruption: current.Corruption, StreamedCount: r.observers.streamedCount.Load(),
 		AwaitedIndex: r.observers.awaitedIndex.Load(), RunningCount: r.observers.runningCount.Load(),
-		JobTerm: r.observers.jobTerm.Load(),
+		JobTerm: r.observers.jobTerm.Load(), NotifiedCount: r.observers.events.Count.Load(),
 	}
 	if watched := r.observers.watched.Load(); watched != nil {
 		sample.WatchedTerm, sample.WatchedLeader = watched.Term, watched.Leader
@@ -56,7 +59,7 @@ func (r *replica) sampleObservers() Observers {
 }
 
 func (r *replica) startObservers() {
-	for _, observe := range []func(){r.watchStatus, r.awaitIndexes, r.readChangeStream} {
+	for _, observe := range []func(){r.watchStatus, r.awaitIndexes, r.readChangeStream, r.watchEvents} {
 		r.observers.runningCount.Add(1)
 		go func() {
 			defer r.observers.runningCount.Add(-1)

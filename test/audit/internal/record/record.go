@@ -31,6 +31,7 @@ const (
 
 	Load            Kind = "load"             // LoadAppliedIndex has found this state in the database
 	Streamed        Kind = "streamed"         // the entries of ReadEntries lead to this state; the local Count is Value
+	Notified        Kind = "notified"         // an event of WatchEvents holds this state; that of an EventSynced was current after Start
 	Corrupted       Kind = "corrupted"        // HashState of this replica is wrong from now on
 	VersionRequired Kind = "version required" // RequireAppVersion has returned nil for Value
 	Downgraded      Kind = "downgraded"       // the AppVersion of this process is zero
