@@ -40,5 +40,11 @@ closes. Fetching entries still needs the loop, but one lookup for each replica i
 
 - Heartbeats. An idle connection with a watch gets 2.5 writes a second. Watch output was 9% of a host's CPU time with 2,500 workers and 20
   controllers on six hosts, and 15 to 19% with 5,000 workers under overload. `WatchTimeout` trades that for a slower failover.
-- Events are kept whether or not anyone watches, up to `MaxEventBytes`, and do not expire with time.
+- Events are kept whether or not anyone watches, up to `MaxEventBytes`, for [10 minutes](bugs/events-never-expire.md).
 - A client does not prefer a replica in its own zone.
+
+## In the audit
+
+Every replica of `test/audit` has a watch, and every remote client one. Three planted defects were each caught by the rule `events` in the first seed
+with `-duration 12s`: resuming at an evicted cursor (17 violations), listing without the read barrier (62), and a client that keeps its first cursor (2).
+The audit has no HTTP watch and no `StateIterator`.
