@@ -119,8 +119,8 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		l.handleUndeliverable(r, from)
 		return
 	}
-	if envelope.Kind == wire.KindMemberQuery && l.hasManyGroups() {
-		l.handleMemberQueryWithoutWake(r, from)
+	if envelope.Kind == wire.KindMemberQuery {
+		l.handleMemberQuery(r, from)
 		return
 	}
 	l.wakeReplica(r)
@@ -159,19 +159,6 @@ func (l *Loop) handleMessage(from *raft.Link) {
 		}
 	}
 	l.markDirty(r)
-}
-
-// handleMemberQueryWithoutWake takes the current message for a host with many groups. A peer that has lost its disk asks about all.
-func (l *Loop) handleMemberQueryWithoutWake(r *replica, from *raft.Link) {
-	switch {
-	case wire.DecodeMemberQuery(&l.decoder).HasWaitingCall:
-		l.handleWaitingCall(r, from)
-	case r.raft.GetLastIndex() > 0:
-		r.raft.HandleMemberQuery(from, &l.envelope)
-	default:
-		r.raft.Step(from, &l.envelope, &l.decoder)
-		l.queueFlush(r) // it may have found its group
-	}
 }
 
 // handleUndeliverable answers for a group that cannot take the current message. r is nil if it is not stored.

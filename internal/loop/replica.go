@@ -175,9 +175,7 @@ func (l *Loop) flushReplica(r *replica) {
 	}
 	if r.hasCalls {
 		r.calls.Flush(r.applier.isRestoreRequired)
-		if l.hasManyGroups() && r.calls.CountRequests() > 0 {
-			r.raft.ReportWaitingCall()
-		}
+		l.reportWaitingCalls(r)
 	} else {
 		r.raft.Flush()
 	}

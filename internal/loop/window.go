@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/fifo"
-	"github.com/lorimer-scheduling/termraft/internal/raft"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // One event can give every group of a host work: a failed peer, its return, or a drain. Done at once, that work makes the
@@ -151,18 +149,6 @@ func (l *Loop) beginWindowWork(kind windowKind, r *replica) bool {
 		l.markDirty(r)
 		r.raft.YieldToBetterHost()
 		return r.raft.IsLeader() && l.isIneligible()
-	}
-}
-
-// handleWaitingCall begins the deferred work of r, for which a call on the host of from waits.
-func (l *Loop) handleWaitingCall(r *replica, from *raft.Link) {
-	r.raft.AwaitLeader()
-	switch {
-	case r.raft.HasFollowerOn(from) && l.takeUrgentSlot(rejoinWindow, r):
-		l.wakeForTick(r)
-		r.raft.BeginRejoinOf(from)
-	case r.raft.MustCampaignFor(wire.Member{Host: from.Host, Replica: l.envelope.From}) && l.takeUrgentSlot(electionWindow, r):
-		l.watchElection(r)
 	}
 }
 

@@ -106,13 +106,21 @@ func (r *Replica) BeginRejoinOf(link *Link) {
 	}
 }
 
-// ReportWaitingCall tells the members, at most once in a round, that a call on this replica waits for work which
+// ReportWaitingCall tells the members that a call on this replica waits for work which
 // they may have deferred: a heartbeat, or an election in which this replica cannot campaign.
 func (r *Replica) ReportWaitingCall() {
-	e, f := r.environment, &r.following
+	f := &r.following
 	hasNoContact := f.leaderHost == 0 && r.timer.awaited == nil && (r.campaign == nil || r.campaign.request.PreVote)
 	isWaiting := f.awaitsHeartbeat || hasNoContact || !r.HasTrustedLeader() && !r.IsVoter()
-	if r.leadership != nil || !isWaiting || e.Now-r.timer.callReportedAt < e.GetRoundInterval() || r.IsDormant() {
+	if isWaiting && r.leadership == nil && !r.state.Removed && !r.IsDormant() {
+		r.sendWaitingCallQueries()
+	}
+}
+
+// sendWaitingCallQueries does nothing if it has sent them within the last round.
+func (r *Replica) sendWaitingCallQueries() {
+	e := r.environment
+	if e.Now-r.timer.callReportedAt < e.GetRoundInterval() {
 		return
 	}
 	isRepetition := r.timer.callReportedAt != 0

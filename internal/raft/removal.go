@@ -3,6 +3,8 @@ package raft
 import (
 	"slices"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // forwarding is what a leader needs to give a removed follower the results of the proposals that it has forwarded.
@@ -29,6 +31,29 @@ func (r *Replica) mayAwaitEarlierTerms(f *follower) bool {
 	e, l := r.environment, r.leadership
 	return f.match < l.firstIndex && f.mode != modeSnapshot && !f.link.Down &&
 		e.Now-max(f.getContactTime(), l.startedAt) < responseTimeout.ToDuration(e.ElectionTimeout)
+}
+
+// ReportUnresolvedAttempts makes a removed replica, which has forwarded proposals without an outcome, ask for their entries. The
+// leader that has appended them may have failed, and its successor knows nothing of this host.
+func (r *Replica) ReportUnresolvedAttempts() {
+	if r.state.Removed && r.log.last > 0 {
+		r.sendWaitingCallQueries()
+	}
+}
+
+// AdoptRemovedFollower makes a leader replicate to the replica id on the host of link, which is no member, until that has the term's
+// first entry. The leader must have no follower on that host.
+func (r *Replica) AdoptRemovedFollower(link *Link, id wire.ReplicaID) {
+	e, l := r.environment, r.leadership
+	if r.commit < l.firstIndex {
+		return // the follower would be released without an outcome
+	}
+	r.leaveFastPath()
+	l.followers = append(l.followers, &follower{
+		link: link, replica: id, mode: modeMatchSearch, next: r.log.last + 1,
+		contactAt: e.Now, progressAt: e.Now, awaitedCommit: l.firstIndex, firstBatch: e.sender.nextNumber,
+	})
+	r.refreshFollowers()
 }
 
 func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }

@@ -24,7 +24,7 @@ type electionTimer struct {
 	refused *refusedPreVote // the latest
 	// resignedUntil delays the campaigns of a leader that has resigned because its entries did not arrive.
 	resignedUntil time.Duration
-	// callReportedAt is the time of the last query of ReportWaitingCall, or zero.
+	// callReportedAt is the time of the last query of sendWaitingCallQueries, or zero.
 	callReportedAt time.Duration
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool

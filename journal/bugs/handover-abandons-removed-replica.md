@@ -15,6 +15,9 @@ responds and lacks the term's first entry. A removed replica ends a read whose i
 **Tests.** `TestCommittedCallOnARemovedReplicaGetsItsOutcome`, `TestRemovedFollowerGetsTheFirstEntryOfTheTerm` and
 `TestRemovalEndsAReadWhoseIndexWillNotArrive`.
 
-**Still open.** After a leader's crash the calls time out (`TestCallOnARemovedReplicaGetsItsOutcomeAfterALeaderCrash`, expected to fail).
-From reading, so can they if the removal commits after the leader has sent `TimeoutNow`.
-A successor could replicate to recently removed hosts. That was not built, because its messages would clear the removal of a replica that is about to be deleted.
+**After a leader's crash** the calls still timed out, since the successor knows nothing of the removed host. A removed replica that has attempts
+without an outcome now sends its members a flagged member query in each round. The leader then replicates to it until it has the term's first entry,
+and repeats the notice of its removal. `Status.Removed` is false meanwhile. A leader of 0.5.0 only answers the query.
+
+Letting every successor replicate to recently removed hosts was rejected: its messages would clear the removal of each replica that is about to be
+deleted. Only one with an attempt asks, and so for at most four election timeouts. The test is `TestCallOnARemovedReplicaGetsItsOutcomeAfterALeaderCrash`.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // checkCallOnDepartingReplica calls removeHost before host 3 has received the committed entry of its call.
@@ -37,11 +36,9 @@ func TestCommittedCallOnARemovedReplicaGetsItsOutcome(t *testing.T) {
 }
 
 func TestCallOnARemovedReplicaGetsItsOutcomeAfterALeaderCrash(t *testing.T) {
-	knownissue.ExpectFailure(t, "the committed call on the removed replica", func(t *testing.T) {
-		checkCallOnDepartingReplica(t, 4, func(t *testing.T, c *fixture, leader *termraft.Group) {
-			requireNoError(t, leader.RemoveMember(t.Context(), 3))
-			time.Sleep(10 * time.Millisecond) // the other voters learn that the removal has committed
-			c.CrashHost(1)
-		})
+	checkCallOnDepartingReplica(t, 4, func(t *testing.T, c *fixture, leader *termraft.Group) {
+		requireNoError(t, leader.RemoveMember(t.Context(), 3))
+		time.Sleep(10 * time.Millisecond) // the other voters learn that the removal has committed
+		c.CrashHost(1)
 	})
 }
