@@ -76,21 +76,29 @@ func (e *Engine) runMaintenance() {
 		if posted != nil {
 			close(posted)
 		}
-		for ; (isPeriodic || log.NeedsMaintenance()) && !e.isStopping(); isPeriodic = false {
-			err := e.Storage.GetBudget().Run(iobudget.Urgent, 0, log.Maintain)
-			if groups := log.TakeDamagedGroups(); len(groups) > 0 {
-				e.PostEvent(loop.GroupsDamaged{Groups: groups})
-			}
-			if err != nil {
-				e.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "log maintenance failed", Err: err})
-				e.sleep(maxDiskBackoff.ToDuration(e.config.Loop.ElectionTimeout))
-				break
-			}
+		if (isPeriodic || log.NeedsMaintenance()) && !e.isStopping() {
+			e.runMaintenanceStep()
 		}
 		if log.NeedsWrite() {
 			e.maintenance.awaitsWrite.Store(true)
 			e.PostEvent(loop.RequestWrite{})
 		}
+	}
+}
+
+// runMaintenanceStep leaves a further step to the next turn of runMaintenance, which first measures the volume: on a slow
+// filesystem, a busy log always needs one.
+func (e *Engine) runMaintenanceStep() {
+	log := e.Storage.Log
+	err := e.Storage.GetBudget().Run(iobudget.Urgent, 0, log.Maintain)
+	if groups := log.TakeDamagedGroups(); len(groups) > 0 {
+		e.PostEvent(loop.GroupsDamaged{Groups: groups})
+	}
+	if err != nil {
+		e.Log(loop.LogRecord{Level: slog.LevelWarn, Message: "log maintenance failed", Err: err})
+		e.sleep(maxDiskBackoff.ToDuration(e.config.Loop.ElectionTimeout))
+	} else if log.NeedsMaintenance() {
+		e.wakeMaintenance()
 	}
 }
 

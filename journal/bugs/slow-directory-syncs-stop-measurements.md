@@ -5,6 +5,6 @@
   with `ErrDiskFull` for 1.3 s, on half-empty volumes.
 - **Cause:** With overlapping writes, every tick requests a progress marker. If that takes longer than a tick, the inner loop of
   `runMaintenance` never ends, while the event loop charges every write to the last measurement.
-- **Fix:** None yet, and none was tried. Each turn of the outer loop should run one `Maintain`.
-- **Test:** `TestVolumeIsMeasuredDespiteSlowDirectorySyncs` is expected to fail, and passes with directory syncs of 20 ms. It shows the
-  missing measurement, not the refusal.
+- **Fix:** The inner loop is gone. Each turn measures the volume and runs one `Maintain`, so the periodic check of the directory and `ReserveSpace` get their turns too.
+- **Cost:** One measurement for each step of maintenance, on that goroutine.
+- **Test:** `TestVolumeIsMeasuredDespiteSlowDirectorySyncs`. It shows the measurements, not the refusal.
