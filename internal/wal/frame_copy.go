@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -278,6 +279,38 @@ func selectCopyChain(copies []frame, last frameHeader) (chain []frame) {
 	}
 }
 
+// selectChainAfterRewrite returns the copies that follow the last valid frame, if an interrupted start has restored that from
+// its own copy. The rewrite has another checksum than the one that those copies continue.
+func (r *recovery) selectChainAfterRewrite(copies []frame) []frame {
+	if len(r.tailFrames) == 0 {
+		return nil
+	}
+	last := &r.tailFrames[len(r.tailFrames)-1]
+	if !r.listing.getOldestMarker().isBefore(last.getMarker()) { // the start has completed, without those copies
+		return nil
+	}
+	for _, original := range copies {
+		if !last.isRewriteOf(&original) {
+			continue
+		}
+		if chain := selectCopyChain(copies, original.frameHeader); len(chain) > 0 && chain[0].number > last.number {
+			chain[0].precedingChecksum = last.bodyChecksum
+			return chain
+		}
+	}
+	return nil
+}
+
+// isRewriteOf reports whether f is a write of the records of original to a later segment.
+func (f *frame) isRewriteOf(original *frame) bool {
+	if f.number != original.number || f.segmentNumber <= original.segmentNumber {
+		return false
+	}
+	body := slices.Clone(original.body)
+	sealRecords(body, f.segmentNumber)
+	return bytes.Equal(body, f.body)
+}
+
 // addCopiedFrames ends r.segments with one for each copy of an invalid frame after last. If they do not reach the latest write
 // that may have been acknowledged, the damage is still reported.
 func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) error {
@@ -295,6 +328,9 @@ func (r *recovery) addCopiedFrames(last frameHeader, sealed *progressMarker) err
 		}
 	}
 	chain := selectCopyChain(copies, last)
+	if len(chain) == 0 {
+		chain = r.selectChainAfterRewrite(copies)
+	}
 	if err != nil || len(chain) == 0 {
 		// A copy from a later segment that continues nothing follows a retry that was durable.
 		isRetry := func(c frame) bool { return c.segmentNumber > last.segmentNumber && c.number <= last.number+1 }

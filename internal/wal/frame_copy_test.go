@@ -43,6 +43,10 @@ func (f storedFrame) applyDamage(t *testing.T, memory *vfs.Memory, random *rand.
 		require.NoError(t, memory.FlipBit(f.path, f.start*8+random.Int64N((f.end-f.start)*8)))
 		return
 	}
+	f.eraseBytes(t, memory)
+}
+
+func (f storedFrame) eraseBytes(t *testing.T, memory *vfs.Memory) {
 	file, err := memory.Open(f.path)
 	require.NoError(t, err)
 	_, err = file.WriteAt(make([]byte, f.end-f.start), f.start)
@@ -408,11 +412,7 @@ func TestDamageToTheBodiesOfTheLastFrameAndItsCopyIsReported(t *testing.T) {
 }
 
 // See journal/bugs/restored-frame-has-no-copy.md.
-func TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepairedOrReported(t *testing.T) {
-	knownissue.ExpectFailure(t, "not in the write-ahead log", checkDamageToTheSecondRestoredFrame)
-}
-
-func checkDamageToTheSecondRestoredFrame(t *testing.T) {
+func TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepaired(t *testing.T) {
 	random := newRandom(1)
 	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
 	previous := locateLastFrame(log)
@@ -429,9 +429,7 @@ func checkDamageToTheSecondRestoredFrame(t *testing.T) {
 	}), random))
 	crashed.Crash(nil)
 	locateLastFrame(log).applyDamage(t, crashed, random)
-	if reopened, host := openTestLog(t, newTestOptions(crashed, random)); host.Loss != wire.LossDamaged {
-		require.NoError(t, checkEntry(reopened, busyGroupID, 3))
-	}
+	requireRepairThroughPowerLosses(t, crashed, random, 3)
 }
 
 // See journal/bugs/restored-frame-of-a-retired-segment.md.
@@ -460,4 +458,73 @@ func TestLastFramesAreRestoredAlthoughTheyRetireTheSegmentOfTheFirst(t *testing.
 	require.NoError(t, checkEntry(log, busyGroupID, 1), checkEntry(log, busyGroupID, 2), writeBusyEntry(log, 3), writeBusyEntry(log, 4))
 	memory.Crash(nil)
 	requireEntriesWithoutLoss(t, memory, 4)
+}
+
+// The power loss keeps the next frame, but not its copy. See journal/bugs/only-frame-of-a-segment.md.
+func TestOnlyFrameOfASegmentIsRestoredFromItsCopy(t *testing.T) {
+	for name, applyDamage := range map[string]func(*testing.T, *vfs.Memory, storedFrame){
+		"damaged body": func(t *testing.T, m *vfs.Memory, f storedFrame) {
+			require.NoError(t, m.FlipBit(f.path, frameHeaderBytes*8))
+		},
+		"damaged header": func(t *testing.T, m *vfs.Memory, f storedFrame) { require.NoError(t, m.FlipBit(f.path, 0)) },
+		"erased frame":   func(t *testing.T, m *vfs.Memory, f storedFrame) { f.eraseBytes(t, m) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+			lastIndex := uint64(2)
+			for locateLastFrame(log).start != 0 {
+				lastIndex++
+				require.NoError(t, writeBusyEntry(log, lastIndex))
+			}
+			onlyFrame, copies := locateLastFrame(log), readFiles(t, memory, testDirectory)[copyPath]
+			require.NoError(t, writeEntryOfSize(log, lastIndex+1, int(log.segmentBytes)))
+			if locateLastFrame(log).path == onlyFrame.path {
+				t.Fatalf("the next frame is also in %s, expected a new segment", onlyFrame.path)
+			}
+			memory.Crash(nil)
+			overwriteFile(t, memory, copyPath, copies)
+			applyDamage(t, memory, onlyFrame)
+			requireRepairThroughPowerLosses(t, memory, newRandom(1), lastIndex)
+		})
+	}
+}
+
+// Each frame has its own segment, and the files are reused. Some keep stale frames of their earlier segments.
+func TestOnlyFrameOfASegmentIsRestoredInAReusedFile(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory := newTestMemory()
+		log, _ := openTestLog(t, newTestOptions(memory, random))
+		var previous storedFrame
+		for index := uint64(1); index < 80; index++ {
+			var batch Batch
+			batch.AppendEntries(busyGroupID, []wire.Entry{buildEntry(busyGroupID, index)}, index)
+			if index%10 == 0 {
+				addSnapshotAndCompact(&batch, busyGroupID, index-5)
+			}
+			if random.IntN(2) == 0 {
+				log.writeOffset = 0
+			}
+			hasCopy, copies := log.copies.lastCopy.end > 0, readFiles(t, memory, testDirectory)[copyPath]
+			require.NoError(t, log.Write(&batch))
+			last := locateLastFrame(log)
+			if hasCopy && previous.start == 0 && last.start == 0 {
+				crashed := memory.Clone()
+				crashed.Crash(nil)
+				overwriteFile(t, crashed, copyPath, copies)
+				previous.applyDamage(t, crashed, random)
+				for range 2 {
+					reopened, host := openTestLog(t, newTestOptions(crashed, random))
+					if host.Loss != wire.LossNone {
+						t.Fatalf("Loss is %d after entry %d, expected LossNone", host.Loss, index)
+					}
+					for stored := host.Groups[0].Base.Index + 1; stored <= index; stored++ {
+						require.NoError(t, checkEntry(reopened, busyGroupID, stored))
+					}
+					crashed.Crash(random)
+				}
+			}
+			previous = last
+			runMaintenance(t, log)
+		}
+	})
 }

@@ -148,6 +148,29 @@ func TestDamageToAnOverlappedFrameIsReportedOnceItIsSealed(t *testing.T) {
 	}
 }
 
+// See journal/bugs/late-seal-is-only-a-copy.md.
+func TestDamageToALateCopyAndOneOfItsFramesIsReported(t *testing.T) {
+	for damagedIndex := range MaxWritesInFlight {
+		o := newOverlapTest(t, 1)
+		o.beginTwoWrites()
+		if o.beginWrite(); len(o.unrun) != MaxWritesInFlight {
+			t.Fatalf("%d writes are pending, expected %d", len(o.unrun), MaxWritesInFlight)
+		}
+		var frames []storedFrame
+		for range MaxWritesInFlight {
+			o.finishWrite()
+			frames = append(frames, locateLastFrame(o.log))
+		}
+		var seal Batch
+		seal.SealEarlierBatches()
+		require.NoError(t, o.log.Write(&seal))
+		o.memory.Crash(nil)
+		storedFrame{copyPath, o.log.copies.lastCopy}.eraseBytes(t, o.memory)
+		frames[damagedIndex].eraseBytes(t, o.memory)
+		requireLoss(t, newTestOptions(o.memory, o.random), wire.LossDamaged)
+	}
+}
+
 // Both overlapped frames are valid, although their writes have failed. The sealed frames that supersede them are then damaged.
 func TestFailedOverlappingWritesDoNotHideDamageToTheirRetry(t *testing.T) {
 	for _, unsealedCount := range []int{0, 1, 2} {

@@ -103,10 +103,10 @@ func TestHighestPositionSurvivesAPowerLossAtEveryStepOfAStart(t *testing.T) {
 	f := newSalvageFixture(t)
 	f.writeMembership()
 	writeEntryOfGroups(t, f.log, 1, 3)
-	for index := range uint64(2) {
-		writeEntryOfGroups(t, f.log, index+1, 2)
-		f.damageLastHeader()
-	}
+	writeEntryOfGroups(t, f.log, 1, 2)
+	f.eraseLastFrame()
+	writeEntryOfGroups(t, f.log, 2, 2)
+	f.damageLastHeader()
 	f.batch.DeleteGroup(3)
 	f.writeCommand()
 	f.memory.Crash(nil)

@@ -58,6 +58,8 @@ func appendPeerStateRecord(buffer []byte, state wire.PeerState) []byte {
 	return endRecord(state.AppendTo(beginRecord(buffer, recordPeerState, 0)), len(buffer))
 }
 
+func (k recordKind) isKnown() bool { return k >= recordEntries && k <= recordPeerState }
+
 // cutRecord returns the record at the start of data, or nil if data does not hold a whole record.
 func cutRecord(data []byte) []byte {
 	if len(data) < recordHeaderBytes {

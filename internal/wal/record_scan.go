@@ -93,7 +93,7 @@ func (r *recovery) findSegmentNumber(fileNumber uint64, content []byte) uint64 {
 
 func (s groupScan) addValidRecords(content []byte, segmentNumber uint64) {
 	for offset, recordEnd := frameHeaderBytes, 0; offset+recordHeaderBytes < len(content); offset++ {
-		if kind := recordKind(content[offset+recordHeaderBytes]); kind < recordEntries || kind > recordPeerState {
+		if !recordKind(content[offset+recordHeaderBytes]).isKnown() {
 			continue
 		}
 		record := cutRecord(content[offset:])

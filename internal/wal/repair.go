@@ -1,6 +1,9 @@
 package wal
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // A valid frame holds the checksum of its predecessor, and so identifies that frame's copy. Recovery reads such a copy in place of
 // the damaged frame, and Open writes it there. See journal/bugs/copy-is-ignored-before-a-valid-frame.md.
@@ -52,7 +55,7 @@ func (r *recovery) patchGaps() (hasPatch bool) {
 		if i := slices.IndexFunc(r.copies, func(c frame) bool { return c.getMarker() == pending.copied }); i >= 0 {
 			copied := r.copies[i]
 			copied.offset = pending.offset
-			hasPatch = r.addPatch(&copied) || hasPatch
+			hasPatch = addPatch(r.findFileOf(&copied.frameHeader), &copied) || hasPatch
 		}
 	}
 	for _, gap := range r.gaps {
@@ -61,7 +64,11 @@ func (r *recovery) patchGaps() (hasPatch bool) {
 			if copied.offset = 0; copied.segmentNumber == previous.segmentNumber {
 				copied.offset = previous.offset + previous.countFrameBytes()
 			}
-			if !r.addPatch(&copied) {
+			file := r.findFileOf(&copied.frameHeader)
+			if file == nil && copied.offset == 0 {
+				file = r.findUnusedFileFor(&copied.frameHeader)
+			}
+			if !addPatch(file, &copied) {
 				break
 			}
 			previous, hasPatch = copied, true
@@ -70,9 +77,9 @@ func (r *recovery) patchGaps() (hasPatch bool) {
 	return hasPatch
 }
 
-// addPatch lays copied over the bytes at copied.offset of its segment, and reports whether those exist.
-func (r *recovery) addPatch(copied *frame) bool {
-	file, record := r.findFileOf(&copied.frameHeader), patchRecord{copied.getMarker(), copied.offset}
+// addPatch lays copied over the bytes at copied.offset of file, which may be nil, and reports whether those exist.
+func addPatch(file *segmentFile, copied *frame) bool {
+	record := patchRecord{copied.getMarker(), copied.offset}
 	if file == nil || copied.offset+frameHeaderBytes+int64(len(copied.body)) > file.size {
 		return false
 	}
@@ -99,7 +106,30 @@ func (r *recovery) findFileOf(header *frameHeader) *segmentFile {
 			return s.file
 		}
 	}
-	return findDamagedFrame(r.files, header.logID, func(other frameHeader) bool { return other == *header }).file
+	return findDamagedFrame(r.files, header.logID, func(other frameHeader) bool { return other.segmentNumber == header.segmentNumber }).file
+}
+
+// findUnusedFileFor returns the smallest file in which the durable frame with header can start its segment again, or nil.
+// No header of that segment is valid, so its original file is unknown. Such a file holds only retired segments.
+func (r *recovery) findUnusedFileFor(header *frameHeader) (smallest *segmentFile) {
+	oldestSegment := min(r.segments[r.findSegmentOf(header.oldestFrame)].number, header.segmentNumber)
+	for _, file := range r.files {
+		isSmallest := file.size >= header.countFrameBytes() && (smallest == nil || file.size < smallest.size)
+		if isSmallest && holdsOnlySegmentsBefore(file, header.logID, oldestSegment) {
+			smallest = file
+		}
+	}
+	return smallest
+}
+
+// holdsOnlySegmentsBefore reports whether file is readable, and each of its valid headers has a lower segment number.
+func holdsOnlySegmentsBefore(file *segmentFile, logID, segmentNumber uint64) bool {
+	scanner := frameScanner{logID: logID}
+	for scanner.selectFile(file); ; scanner.offset += frameHeaderBytes {
+		if header, err := scanner.findHeader(); err != nil || header.segmentNumber >= segmentNumber {
+			return errors.Is(err, errNoMoreFrames)
+		}
+	}
 }
 
 // writePatches follows the storing of pendingPatches, and must precede every change of the copy seed. A patch may be torn, or

@@ -99,7 +99,7 @@ func (f *frame) matchesPredecessorOf(next *frameHeader) bool {
 }
 
 // applyDamagedFrames applies what is readable of the frames between previous and next. Each header identifies its predecessor,
-// so only the first of them may lack a valid one.
+// so only the first of them may lack a valid one, unless all records of those without one are intact.
 func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next frameHeader, isFirst bool) error {
 	var chain []damagedFrame
 	for next.number > previous.number+1 {
@@ -111,13 +111,21 @@ func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next
 		}
 		chain, next = append(chain, damaged), damaged.frameHeader
 	}
-	switch hiddenCount := next.number - previous.number - 1; {
+	hiddenCount := next.number - previous.number - 1
+	var bodies []damagedFrame
+	var hasAllRecords bool
+	if hiddenCount > 0 && !isFirst {
+		bodies, hasAllRecords = findHeaderlessBodies(files, &previous.frameHeader, &next)
+	}
+	switch {
+	case hasAllRecords:
 	case hiddenCount == 1:
 		s.recordGap(true)
 	case hiddenCount > 1 || !isFirst && !previous.matchesPredecessorOf(&next):
 		return errWideGap
 	}
-	for _, damaged := range slices.Backward(chain) {
+	slices.Reverse(chain)
+	for _, damaged := range slices.Concat(bodies, chain) {
 		if err := s.applyDamagedFrame(&damaged); err != nil {
 			return err
 		}

@@ -73,6 +73,8 @@ func (f *salvageFixture) damageLastHeader() {
 	require.NoError(f.t, f.memory.FlipBit(last.path, last.start*8))
 }
 
+func (f *salvageFixture) eraseLastFrame() { locateLastFrame(f.log).eraseBytes(f.t, f.memory) }
+
 // requireCommandsFrom restarts the log as after a kill, which keeps the seal, and checks the commands from firstIndex on.
 func (f *salvageFixture) requireCommandsFrom(firstIndex uint64) {
 	f.t.Helper()
@@ -142,13 +144,13 @@ func TestEntriesAreNotJoinedAcrossAHiddenDeletionAndCreation(t *testing.T) {
 		f.batch.DeleteGroup(1)
 		f.batch.PutHardState(1, wire.HardState{Replica: f.replica})
 		f.writeBatch()
-		f.damageLastHeader()
+		f.eraseLastFrame()
 		f.writeBatch()
 		for f.lastIndex = 0; f.lastIndex+1 < formerLastIndex; f.lastIndex++ {
 			f.batch.AppendEntries(1, []wire.Entry{{Index: f.lastIndex + 1, Term: 1}}, 0)
 		}
 		f.writeMembership()
-		f.damageLastHeader()
+		f.eraseLastFrame()
 		f.writeCommand()
 		if group := f.restartLog().Groups[0]; group.LastIndex > formerLastIndex {
 			t.Fatalf("the log %+v combines the entries of two groups", group)
@@ -272,7 +274,7 @@ func TestEntriesAreNotJoinedAcrossAHiddenDeletionThatKeepsTheReplicaID(t *testin
 		f.batch.PutHardState(1, wire.HardState{Replica: f.replica, Term: 1, Tombstone: true})
 		f.writeBatch()
 		if last := locateLastFrame(f.log); isHeaderDamaged {
-			f.damageLastHeader()
+			f.eraseLastFrame()
 		} else {
 			require.NoError(t, f.memory.FlipBit(last.path, (last.start+frameHeaderBytes)*8))
 		}
@@ -292,7 +294,7 @@ func TestEntriesAreNotJoinedAcrossAHiddenChangeOfLineage(t *testing.T) {
 	f.batch.DeleteGroup(1)
 	f.lastIndex = 0
 	f.writeMembership(wire.Member{Host: 3, Replica: 3})
-	f.damageLastHeader()
+	f.eraseLastFrame()
 	sole := wire.Membership{Lineage: 2, Voters: []wire.Member{{Host: 1, Replica: f.replica}}}
 	f.batch.AppendEntries(1, []wire.Entry{{Index: 2, Term: 1, Kind: wire.EntryMembership, Data: sole.AppendTo(nil)}}, 1)
 	f.writeBatch()

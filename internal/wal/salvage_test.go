@@ -107,13 +107,61 @@ func TestSoleVoterKeepsItsEntriesAfterTwoDamagedFramesOfAnotherGroup(t *testing.
 }
 
 func TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership()
+	f.writeCommand()
+	for index := range uint64(2) {
+		writeEntryOfGroups(t, f.log, index+1, 2)
+		f.damageLastHeader()
+	}
+	f.writeCommand()
+	f.requireCommandsFrom(2)
+}
+
+func TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeaders(t *testing.T) {
+	for commandCount := range 20 { // some of the damaged frames start a segment
+		for _, damagedCount := range []int{1, 2, 30} {
+			f := newSalvageFixture(t)
+			f.writeMembership()
+			for range commandCount {
+				f.writeCommand()
+			}
+			for range damagedCount {
+				f.writeSharedFrame()
+				f.damageLastHeader()
+			}
+			f.writeCommand()
+			f.requireCommandsFrom(2)
+		}
+	}
+}
+
+func TestDeletionInAFrameWithADamagedHeaderTakesEffect(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership()
+	f.batch.AppendEntries(1, []wire.Entry{{Index: 2, Term: 1, Data: []byte("of the deleted group")}}, 1)
+	f.writeBatch()
+	f.batch.DeleteGroup(1)
+	f.writeBatch()
+	f.damageLastHeader()
+	f.lastIndex = 0
+	f.writeMembership()
+	f.damageLastHeader()
+	f.writeCommand()
+	f.damageLastHeader()
+	f.writeCommand()
+	f.requireCommandsFrom(2)
+}
+
+// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
+func TestSoleVoterKeepsItsEntriesAfterTwoErasedFramesOfAnotherGroup(t *testing.T) {
 	knownissue.ExpectFailure(t, "LastIndex is 2, expected LossDamaged and 3", func(t *testing.T) {
 		f := newSalvageFixture(t)
 		f.writeMembership()
 		f.writeCommand()
 		for index := range uint64(2) {
 			writeEntryOfGroups(t, f.log, index+1, 2)
-			f.damageLastHeader()
+			f.eraseLastFrame()
 		}
 		f.writeCommand()
 		f.requireCommandsFrom(2)

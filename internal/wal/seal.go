@@ -171,15 +171,26 @@ func (l *Log) sealFrame(written *writtenFrame, isUnsealed bool) error {
 	if l.deferMetadata { // recovery must not expect a frame in a file that is not listed yet
 		return nil
 	}
-	s, err := &l.seals, written.copied.err
+	err := written.copied.err
 	if err == nil {
-		err = l.changeDirectory(func() error {
-			if err := s.writeSeal(s.file, &written.frameHeader, s.nextSlot); err != nil || written.copied.end > 0 || isUnsealed {
-				return err
-			}
-			return s.file.Sync()
-		})
+		err = l.storeSeal(&written.frameHeader, written.copied.end == 0 && !isUnsealed)
 	}
+	return l.finishSeal(written, isUnsealed, err)
+}
+
+func (l *Log) storeSeal(header *frameHeader, needsSync bool) error {
+	s := &l.seals
+	return l.changeDirectory(func() error {
+		if err := s.writeSeal(s.file, header, s.nextSlot); err != nil || !needsSync {
+			return err
+		}
+		return s.file.Sync()
+	})
+}
+
+// finishSeal records err, the result of the seal and the copy of written.
+func (l *Log) finishSeal(written *writtenFrame, isUnsealed bool, err error) error {
+	s := &l.seals
 	if err == nil {
 		if s.isLastFrameUnsealed = isUnsealed; !isUnsealed {
 			l.copies.lastCopy, s.nextSlot = written.copied.byteRange, s.nextSlot^1
@@ -193,14 +204,19 @@ func (l *Log) sealFrame(written *writtenFrame, isUnsealed bool) error {
 	return fmt.Errorf("seal the frame: %w", errors.Join(err, s.closeFile()))
 }
 
-// sealLastFrame seals the last frame late. It prefers a copy, from which recovery can repair that frame.
-func (l *Log) sealLastFrame() error {
+// sealLastFrame seals the last frame late, with a copy from which recovery can repair it. The frame is already durable, so
+// its seal is synced concurrently. Otherwise only the copy would prove durable the frames that it has overlapped.
+func (l *Log) sealLastFrame() (err error) {
 	if !l.seals.isLastFrameUnsealed {
 		return nil
 	}
 	written := writtenFrame{frame: frame{frameHeader: l.lastFrame}}
-	if l.seals.isLastFrameBuffered && l.frameBuffer != nil {
-		written.copied = l.copyFrame(&written.frameHeader)
+	if !l.seals.isLastFrameBuffered || l.frameBuffer == nil {
+		return l.sealFrame(&written, false)
 	}
-	return l.sealFrame(&written, false)
+	l.runConcurrently(
+		func() { err = l.storeSeal(&written.frameHeader, true) },
+		func() { written.copied = l.copyFrame(&written.frameHeader) },
+	)
+	return l.finishSeal(&written, false, errors.Join(err, written.copied.err))
 }

@@ -16,8 +16,17 @@ the metadata is replaced, and under the new one. The run's first copy leaves tha
 **Rejected on paper.** A copy under the new seed alone leaves the frame without one between the marker's advance and the seed's renewal. Renewing the seed first would invalidate the seals before the marker replaces them.
 Copying at every start adds a sync to each, although the original of the frame remains there.
 
-**Open.** If a start restores two frames, and the second one is damaged again before this write has ended, its old copy no longer continues the rewritten first one.
-It is ignored, and its entries are lost silently: `TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepairedOrReported` is expected to fail.
+## The second of two restored frames
+
+If a start restored two frames, and the second one was damaged again before this write had ended, its old copy no longer continued the rewritten first one.
+It was ignored, and its entries were lost silently.
+
+**Fix.** If the last valid frame has the records of a copy from an earlier segment, recovery continues with the copies that follow that one. It does so only while the progress marker
+is before the rewrite: the start has then not completed, so nothing else was written under the next frame number.
+
+**Test.** `TestDamageToTheSecondRestoredFrameBeforeItsCopyIsRepaired`.
 
 **Failed attempt.** Reporting damage for a valid copy of the next frame that continues nothing. `TestErrorsAndRestartsKeepWrittenBatches` then reported a loss without damage: a start can
-rewrite the last frame and leave such a copy, probably after it could not read that. Recovery would have to recognize the rewritten frame's records in its old copy, and restore the old chain.
+rewrite the last frame and leave such a copy, probably after it could not read that.
+
+**Rejected on paper.** Writing the new copies before the rewritten frames are listed. A torn write of those would leave a later copy of the first frame that the second does not continue.

@@ -15,9 +15,18 @@
 
 **Failed attempt.** The rule of the same term, without a committed membership, failed `TestEntriesAreNotJoinedAfterAnUncommittedChangeToOneVoter`.
 
+## Damaged headers
+
+Two consecutive frames whose *headers* were damaged still ended the join, and one hid its own records. This entry claimed that no reader could tell them from a deletion and a new group. But their
+records have checksums of their own, and the checksums of the bodies form one chain. The second replay now collects the valid records between the two valid headers, and applies them if they lead from
+the first header's checksum to the one that the second expects. That proves that none is missing.
+
+**Tests.** `TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup`, `TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeaders`, `TestDeletionInAFrameWithADamagedHeaderTakesEffect`.
+Several tests hid a frame by flipping a bit of its header, which no longer hides it. They now damage its records too, and assert the same.
+
 ## Open
 
-Two consecutive frames whose *headers* are damaged still end the join: `TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup`. They could hold the deletion of the
-group, and a new group with as many entries. Both histories leave the same readable bytes, so no reader of this format can tell them apart. `recover` refuses the group until its loss is
-accepted, and the files stay in quarantine. A count of deletions in each frame header would decide it, and needs a new format version.
+Two consecutive frames that have lost both their headers and records still end the join: `TestSoleVoterKeepsItsEntriesAfterTwoErasedFramesOfAnotherGroup`. (a) They held entries of another group.
+(b) They held the deletion of the group, and a new group with as many entries. Only a checksum of the lost bytes differs between the two, so no reader of this format can tell them apart.
+`recover` refuses the group until its loss is accepted, and the files stay in quarantine. A count of deletions in each frame header would decide it, and needs a new format version.
 Damage before a group's last `recover` is also left: that command changes the replica id, as a deletion does.

@@ -14,24 +14,27 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// damageFrameOf is damageHeadersOf for a host that also loses the copies of its frames.
+// damageFrameOf is damageHeadersOf for a host that also loses the first record of that frame, and the copies of its frames.
 func (c *directoryCluster) damageFrameOf(host hostID, command string) {
 	c.Helper()
-	c.damageHeadersOf(host, command)
+	const frameHeaderBytes = 64
+	path, frameOffset := c.damageHeadersOf(host, command)
+	c.checkError(c.disks[host].(*vfs.Memory).FlipBit(path, (frameOffset+frameHeaderBytes)*8))
 	c.checkError(c.disks[host].Remove(filepath.Join(c.getDataDir(host), "frame-copies")))
 }
 
 // damageHeadersOf stops host, and damages the headers of the frame that holds command and of the next one.
-func (c *directoryCluster) damageHeadersOf(host hostID, command string) {
+func (c *directoryCluster) damageHeadersOf(host hostID, command string) (path string, frameOffset int64) {
 	c.Helper()
 	const blockBytes = 4096
 	c.stopHosts(host)
 	disk, path := c.disks[host].(*vfs.Memory), filepath.Join(c.getDataDir(host), "segment-00000001")
 	content, err := vfs.ReadFile(disk, path)
 	c.checkError(err)
-	frameOffset := int64(bytes.Index(content, []byte(command))) / blockBytes * blockBytes
+	frameOffset = int64(bytes.Index(content, []byte(command))) / blockBytes * blockBytes
 	c.checkError(disk.FlipBit(path, frameOffset*8))
 	c.checkError(disk.FlipBit(path, (frameOffset+blockBytes)*8))
+	return path, frameOffset
 }
 
 func (c *directoryCluster) countQuarantinedFiles(host hostID) int {
