@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -290,7 +289,7 @@ func (r *recovery) selectChainAfterRewrite(copies []frame) []frame {
 		return nil
 	}
 	for _, original := range copies {
-		if !last.isRewriteOf(&original) {
+		if original.segmentNumber >= last.segmentNumber || !last.hasSameRecordsAs(&original.frameHeader) {
 			continue
 		}
 		if chain := selectCopyChain(copies, original.frameHeader); len(chain) > 0 && chain[0].number > last.number {
@@ -301,14 +300,14 @@ func (r *recovery) selectChainAfterRewrite(copies []frame) []frame {
 	return nil
 }
 
-// isRewriteOf reports whether f is a write of the records of original to a later segment.
-func (f *frame) isRewriteOf(original *frame) bool {
-	if f.number != original.number || f.segmentNumber <= original.segmentNumber {
+// hasSameRecordsAs reports whether other is the header of a write of f, to any segment.
+func (f *frame) hasSameRecordsAs(other *frameHeader) bool {
+	if f.number != other.number || f.bodyBytes != other.bodyBytes {
 		return false
 	}
-	body := slices.Clone(original.body)
-	sealRecords(body, f.segmentNumber)
-	return bytes.Equal(body, f.body)
+	body := slices.Clone(f.body)
+	sealRecords(body, other.segmentNumber)
+	return wire.UpdateChecksum(other.precedingChecksum, body) == other.bodyChecksum
 }
 
 // addCopiedFrames ends r.segments with one for each copy of an invalid frame after last. If they do not reach the latest write

@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -409,6 +411,31 @@ func TestDamageToTheBodiesOfTheLastFrameAndItsCopyIsReported(t *testing.T) {
 		require.NoError(t, memory.FlipBit(copyPath, (log.copies.lastCopy.start+frameHeaderBytes)*8))
 		requireLoss(t, newTestOptions(memory, newRandom(1)), wire.LossDamaged)
 	})
+}
+
+// Both runs lack the second block of the frame and of its copy. See journal/bugs/damage-to-a-frame-and-its-copy.md.
+func TestDamageToAnAcknowledgedFrameAndItsCopyCanEqualATornWrite(t *testing.T) {
+	const dataBytes = 2 * testBlockBytes
+	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+	torn := memory.Clone()
+	torn.Crash(nil)
+	before := readFiles(t, torn, testDirectory)
+	require.NoError(t, writeEntryOfSize(log, 3, dataBytes))
+	memory.Crash(nil)
+	after := readFiles(t, memory, testDirectory)
+	for _, write := range []storedFrame{locateLastFrame(log), {copyPath, log.copies.lastCopy}} {
+		// The interrupted write has stored its first block. The completed one loses the others.
+		firstBlockEnd := write.start + testBlockBytes
+		content := append(before[write.path], make([]byte, len(after[write.path])-len(before[write.path]))...)
+		copy(content[write.start:firstBlockEnd], after[write.path][write.start:])
+		overwriteFile(t, torn, write.path, content)
+		copy(after[write.path][firstBlockEnd:write.end], content[firstBlockEnd:])
+		overwriteFile(t, memory, write.path, after[write.path])
+	}
+	if !maps.EqualFunc(readFiles(t, torn, testDirectory), readFiles(t, memory, testDirectory), bytes.Equal) {
+		t.Fatal("the two directories differ, so recovery could report the damage")
+	}
+	requireEntriesWithoutLoss(t, torn, 2)
 }
 
 // See journal/bugs/restored-frame-has-no-copy.md.

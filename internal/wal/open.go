@@ -325,15 +325,36 @@ func (l *Log) rewriteInPlace(last *frame) error {
 // those that recovery might need until the last frame is known to be durable.
 func (r *recovery) partitionUnusedFiles(files []*segmentFile) (reusableFiles, otherFiles []*segmentFile) {
 	retiredSegments := r.segments[:r.findSegmentOf(r.durableOldestFrame)]
+	redundantFiles := r.listRedundantRewrites()
 	for _, file := range files {
 		holdsFile := func(s *segment) bool { return s.file == file }
-		if file.filledBytes == 0 || slices.ContainsFunc(retiredSegments, holdsFile) {
+		if file.filledBytes == 0 || slices.ContainsFunc(retiredSegments, holdsFile) || slices.Contains(redundantFiles, file) {
 			reusableFiles = append(reusableFiles, file)
 		} else if !slices.ContainsFunc(r.index.segments, holdsFile) {
 			otherFiles = append(otherFiles, file)
 		}
 	}
 	return reusableFiles, otherFiles
+}
+
+// listRedundantRewrites returns the files in which interrupted starts have written the last frame again. If one of several equal
+// writes was acknowledged, the seal or the marker names it, or the power has failed since, so that the oldest is durable.
+func (r *recovery) listRedundantRewrites() (files []*segmentFile) {
+	if r.detectedLoss != wire.LossNone || len(r.copiedFrames) > 0 { // the seal may be invalid, or name a damaged write
+		return nil
+	}
+	last, hasOldest := &r.lastFrame, false
+	for _, first := range r.firstFrames {
+		isEarlierWrite := first.segmentNumber < last.segmentNumber && first.precedingChecksum == last.precedingChecksum
+		if !isEarlierWrite || !last.hasSameRecordsAs(&first.frameHeader) {
+			continue
+		}
+		if marker := first.getMarker(); hasOldest && marker != r.storedSeal && marker != r.listing.getOldestMarker() {
+			files = append(files, first.file)
+		}
+		hasOldest = true
+	}
+	return files
 }
 
 // installGroups fills an index that has no groups, passing every location through translate.

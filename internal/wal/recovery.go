@@ -26,6 +26,11 @@ type recovery struct {
 	// rewrittenFrames are the writes with which Open has replaced copiedFrames or tailFrames.
 	rewrittenFrames []frame
 
+	// firstFrames holds the header of each segment's first valid frame, in the order of the segments, also of superseded ones.
+	firstFrames []firstFrame
+	// storedSeal is the result of readSealedFrame.
+	storedSeal progressMarker
+
 	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame
 	// endFrame, unless it is zero, is the last frame of the newest segment before a torn one.
@@ -48,6 +53,12 @@ type recovery struct {
 	// hasNewIdentity says that a file's identity has a field that the metadata lacks, and that would reveal a later copy.
 	hasNewIdentity   bool
 	isIncompleteCopy bool // see wire.StoredHost
+}
+
+// firstFrame is the first valid frame of the newest segment in file.
+type firstFrame struct {
+	frameHeader
+	file *segmentFile
 }
 
 // maxFindingCount bounds the description of a widely damaged directory.
@@ -141,12 +152,12 @@ func (r *recovery) replayLog() (sealed progressMarker, err error) {
 	if err = r.findSegments(); err != nil {
 		return sealed, err
 	}
-	stored, err := r.readSealedFrame()
-	if sealed = stored; err == nil {
+	r.storedSeal, err = r.readSealedFrame()
+	if sealed = r.storedSeal; err == nil {
 		err = r.replaySegments(&sealed)
 	}
 	last := r.lastFrame.getMarker()
-	r.isLastFrameDurable = last.frameNumber > 0 && (last == stored || last == r.listing.getOldestMarker())
+	r.isLastFrameDurable = last.frameNumber > 0 && (last == r.storedSeal || last == r.listing.getOldestMarker())
 	return sealed, err
 }
 
@@ -244,7 +255,6 @@ func (r *recovery) findSegments() error {
 	if r.scanner.logID = r.metadata.logID; r.scanner.logID == 0 {
 		return nil
 	}
-	var candidates []*segment
 	for _, file := range r.files {
 		first, found, err := r.findFirstFrame(file)
 		if err != nil {
@@ -252,12 +262,12 @@ func (r *recovery) findSegments() error {
 		}
 		if found {
 			file.filledBytes = file.size
-			candidates = append(candidates, &segment{file: file, number: first.segmentNumber, firstFrame: first.number})
+			r.firstFrames = append(r.firstFrames, firstFrame{first, file})
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
-	for _, candidate := range candidates {
-		r.addSegment(candidate)
+	slices.SortStableFunc(r.firstFrames, func(a, b firstFrame) int { return cmp.Compare(a.segmentNumber, b.segmentNumber) })
+	for _, first := range r.firstFrames {
+		r.addSegment(&segment{file: first.file, number: first.segmentNumber, firstFrame: first.number})
 	}
 	return nil
 }

@@ -37,4 +37,14 @@ If the second record were written *after* the frame's sync, a power loss could t
 would then prove damage, and run 1 would not stall. That costs two consecutive syncs for each commit while a voter is absent, and on every sole voter. It was not built, so this case is an open bug:
 `TestDamageToTheBodiesOfTheLastFrameAndItsCopyIsReported` is expected to fail.
 
+With concurrent writes no reader can do it, even without garbling. (a) The power fails when the first block of both writes is durable. (b) Both are synced and acknowledged, the power fails,
+and their other blocks return to their previous content. `TestDamageToAnAcknowledgedFrameAndItsCopyCanEqualATornWrite` builds both, and finds the same bytes in every file. If a majority is in (a), it must serve.
+
+| Option | Result |
+|---|---|
+| Report two valid headers before two invalid bodies | That is run (a) |
+| Report them if the bodies differ in few bits | A power loss may garble the blocks that are being written, and one that tears both writes alike leaves equal bodies |
+| Join the intact parts of the two | Rejected on paper. It is correct in both runs, but helps only if both headers survive and the damage is at different offsets. Most such frames have one block |
+| Sync the seal beside a *late* copy | [Built](late-seal-is-only-a-copy.md). That frame is already durable |
+
 **What is left.** Damage to one of the two files is repaired or reported. Damage to both loses nothing if all voters had stored the entry, or if a peer that knows of the write answers first.
