@@ -38,7 +38,7 @@ The originals of the first six ran again.
 | Commit | Result | Verdict |
 |---|---|---|
 | 047a60d | The restore with an absent voter passes | Restored. The audit still adopts a host that it moves, so it does not test a move without that |
-| 3646246 | With 11 MiB available, the other group is refused for lack of space | The original shows a real limit: a snapshot that tries the reserve stops the host's commands meanwhile. Open |
+| 3646246 | With 11 MiB available, the other group is refused for lack of space | It still is, but no longer because a snapshot tries the reserve. The log takes the last available space first, beside the space that is reserved for the large snapshot's successor. That is [a limit of capacity](capacity.md) |
 | d46ef30 | 1 of 15 runs exceeds 80 ms, with 96 ms | No promise names 80 ms, but 150 ms is less strict. The cause is not traced |
 | 6efbb97 | Host 5 reports that other voters have halted, without `ErrHalted` | The new text also matches that report, so nothing checks that host 5 halts. Whether it must is open |
 | b0ca5e1 | Passes in 4 of 4 runs | The 60 s were a general timeout, and the plan took up to 61 s. The bound for each round finds a stall sooner. Accepted |

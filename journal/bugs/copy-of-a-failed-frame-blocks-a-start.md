@@ -13,7 +13,7 @@ The case needs a full volume and a reserve below twice the frame's size. The sta
 
 - The host crashes between the copy and its invalidation, or an acknowledged frame is damaged: `TestOpenRestoresAFrameOnAFullVolume`.
   Rejected on paper: dropping the copy, because recovery cannot tell these two apart; and writing it to the frame's original offset, which
-  needs space too if the frame was never written.
+  needs space too if the frame was never written. Taking the `ENOSPC` of that write as proof that it was never acknowledged is wrong on a filesystem that copies on write.
 
 An intact last frame of up to 256 KiB was always written to a new segment, with the same result. It is now rewritten in place if the free space
 and the reserve are below twice its size: `TestOpenRewritesTheLastFrameWithADepletedReserve`.

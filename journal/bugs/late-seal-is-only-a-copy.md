@@ -11,6 +11,7 @@ takes the rest for a torn tail, although the host had acknowledged all three as 
 reported, also that to the last frame and its late copy, and the replicas are refilled from their peers.
 
 **Cost.** One more sync of one block for a late seal, beside that of the copy. A host makes one only when it has nothing else to write. Frames are written as before.
+On a shared disk, the median of 1,000 late seals rose from 258, 130 and 133 µs to 302, 184 and 213, in three alternating runs.
 
 **Test.** `TestDamageToALateCopyAndOneOfItsFramesIsReported`. In the enumeration, the only pair of writes that still loses silently is [a frame and its concurrent copy](damage-to-a-frame-and-its-copy.md).
 

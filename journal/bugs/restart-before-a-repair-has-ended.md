@@ -18,6 +18,7 @@
 - **No repair closes the window.** A crash between the detection and the next durable write leaves the disk of a host that has detected
   nothing. A note in the metadata that names the damaged record would shorten the window to one write, but only for damage within that
   record; it was not built. Only a second copy of each frame would close it.
+  The two runs: the invalid record was (a) an entry that a snapshot has since replaced, or (b) a vote or a truncation of another group. Its checksum covers its kind and group, so neither can be trusted.
 
 ## A sole voter keeps its entries
 
