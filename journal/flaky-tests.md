@@ -54,7 +54,7 @@ The same method, on a loaded machine, with 2 to 32 threads. To confirm a race, t
 | `TestWatchWaitsForAStoppedReplicaIfTheOthersAreNotWatchable` | 3 of 4,000; 8 of 4,000 before the work on speed | 0 of 18,000 | Product: a watch read `ctx.Err` three times. If its context ended in between, it returned an opening's error instead |
 | `TestWaitForALateReplyDoesNotDelayAFailover` | 16 of 1,200; 17 of 2,000 before the work on speed | 0 of 12,000 | A reply and a check of the monitor had the same instant. The reply now comes 1 µs later |
 
-The last one leaves a delay in the client. If a check falls between a completed call and the next attempt while the monitor keeps running,
+The last one showed [a delay in the client](bugs/failover-waits-for-a-long-stride.md). If a check falls between a completed call and the next attempt while the monitor keeps running,
 `quietCount` is ahead of `stalledCheckCount`. The monitor then lengthens its stride one check before the failover, which comes up to 200 ms late.
 
 `TestRecoverCommandWithTwoSurvivors` once timed out under the race detector, at a load average of 220 on 32 cores. The work on speed did not

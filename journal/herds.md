@@ -43,7 +43,7 @@ slots. The pace instead slows down when its own sleep ends late.
 
 ## Limits
 
-- A client whose only connection leads to a host that is cut off can wait up to 8 ET for its next dial, if its earlier dials reached hosts
-  that were slow.
+- A client whose only connection led to a host that was cut off could wait up to 8 ET for its next dial. That
+  [expired live workers](bugs/clients-redial-failed-hosts.md), so the backoff now applies only beyond a majority of the voters.
 - When 5,000 workers and six hosts shared three loaded cores, at four times the load that they could carry, the connections stayed at 2.5 for
   each worker, but requests waited 40 s: the clients' own processes had no CPU time for their dials.

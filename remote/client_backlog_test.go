@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 )
 
 // proposeAtRate starts callsPerMillisecond proposals each millisecond for duration, and returns the number of failures.
@@ -196,4 +197,26 @@ func TestBacklogOfAPauseDrainsThroughRefusals(t *testing.T) {
 			t.Errorf("%d proposals have not committed after %v of load, expected at most %d", count, loadDuration, pendingLimit)
 		}
 	})
+}
+
+func TestFailoverIsPromptWhileAnEarlierAttemptKeepsTheMonitorRunning(t *testing.T) {
+	const maxDelay = 300 * time.Millisecond
+	for idleTime := time.Millisecond; idleTime < time.Second; idleTime += 37 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			var isSilent atomic.Bool
+			client, _, _ := newMockClient(t, ClientConfig{}, ignoreRequest, func(conn net.Conn, reply wireReply) {
+				if !isSilent.Load() {
+					commitRequest(conn, reply)
+				}
+			}, commitRequest)
+			require.NoError(t, client.Do(t.Context(), mockRequest).Err)
+			time.Sleep(idleTime)
+			isSilent.Store(true)
+			startedAt := time.Now()
+			require.NoError(t, client.Do(t.Context(), Request{Group: testGroup, Operation: OperationProposeIdempotent}).Err)
+			if delay := time.Since(startedAt); delay > maxDelay {
+				t.Errorf("the failover after an idle time of %v has taken %v, expected at most %v", idleTime, delay, maxDelay)
+			}
+		})
+	}
 }

@@ -201,7 +201,9 @@ func (c *Client) sendAttempt(call *call, target *endpoint, now time.Time) {
 	connection.surplusCheckAt = now.Add(c.getIdleTimeout())
 	c.startMonitor(now)
 	if call.attemptCount == 0 {
-		call.firstTarget = target
+		if call.firstTarget = target; call.route != nil && !connection.isWaiting() {
+			c.resetQuietCount(now)
+		}
 	}
 	call.attemptCount++
 	call.outstandingCount++

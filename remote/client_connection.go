@@ -63,13 +63,14 @@ type clientConnection struct {
 // isWaiting reports whether the host owes an answer.
 func (n *clientConnection) isWaiting() bool { return len(n.attempts) > 0 || !n.isEstablished }
 
-func (n *clientConnection) hasPendingRead() bool {
+// findPendingRead returns any read that has an attempt on n, or nil.
+func (n *clientConnection) findPendingRead() *call {
 	for _, attempt := range n.attempts {
 		if attempt.call.opcode.isRead() {
-			return true
+			return attempt.call
 		}
 	}
-	return false
+	return nil
 }
 
 // isCurrent is false after a failure or a shutdown notice. New attempts then use another connection.
@@ -280,6 +281,8 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		if isServing {
 			connection.setHealth(true)
 			connection.endpoint.failureCount = 0
+		} else if errors.Is(reply.Err, termraft.ErrTimeout) && connection.stalledCheckCount > stalledCheckLimit {
+			connection.setHealth(false) // the host's timeout can precede a stall timeout that slow replies have raised
 		}
 		if isServing || len(connection.attempts) == 0 {
 			connection.stalledCheckCount = 0
@@ -287,7 +290,7 @@ func (c *Client) handleReplies(connection *clientConnection, replies []wireReply
 		c.endAttempt(connection.endpoint, attempt, reply, true, now)
 	}
 	// No reply waits behind a heartbeat, and the host sends those even if no request reaches it. But a Query may be running.
-	if isHostIdle && !connection.hasPendingRead() {
+	if isHostIdle && connection.findPendingRead() == nil {
 		connection.hasInput.Store(false)
 	} else {
 		connection.silentCheckCount = 0
@@ -363,7 +366,7 @@ func (c *Client) failConnection(connection *clientConnection, cause error) {
 		target.dialErr = cause
 	}
 	if !connection.isDialled.Load() { // it has cost the host nothing
-		c.parallelDials = parallelDials{count: max(c.parallelDials.count-1, 0)}
+		c.parallelDials = parallelDials{count: max(c.parallelDials.count-1, 0), expiresAt: c.parallelDials.expiresAt}
 	}
 	c.resumeChecks(now)
 	c.detachConnection(connection, now)
@@ -391,5 +394,15 @@ func (c *Client) closeConnection(connection *clientConnection, cause error, now 
 	}
 	for _, id := range slices.Sorted(maps.Keys(attempts)) {
 		c.endAttempt(connection.endpoint, attempts[id], &reply, false, now)
+	}
+}
+
+// failAttempts ends the attempts ids of connection, which stays open, in the order in which they were sent.
+func (c *Client) failAttempts(connection *clientConnection, ids []uint64, failure Reply, now time.Time) {
+	slices.Sort(ids)
+	for _, id := range ids {
+		attempt := connection.attempts[id]
+		delete(connection.attempts, id)
+		c.endAttempt(connection.endpoint, attempt, &wireReply{Reply: failure}, false, now)
 	}
 }

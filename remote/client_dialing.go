@@ -28,14 +28,46 @@ const (
 var parallelDialChecks = [...]int{0, stalledCheckLimit, checksPerElectionTimeout, 2 * checksPerElectionTimeout}
 
 // parallelDials counts the dials beside an open connection since the last prompt reply. If they do not help, all hosts are slow, and
-// each handshake makes them slower. So the delay before the next one doubles, up to maxParallelDialDoublings times.
+// each handshake makes them slower. So the client connects to a majority of a group's replicas, which has a member of any
+// healthy majority, and keeps those connections. Before each further dial, the delay doubles, up to maxParallelDialDoublings times.
 type parallelDials struct {
 	count  int
 	lastAt time.Time
 	delay  time.Duration
+	// expiresAt is failureLifetime after the latest such dial, stall or failed attempt. A distant client gets no prompt reply.
+	expiresAt time.Time
 }
 
-const maxParallelDialDoublings = 3
+const (
+	maxParallelDialDoublings = 3
+	// maxPromptLookupConnections replaces a larger majority for lookups, which any host of the cluster can answer.
+	maxPromptLookupConnections = 3
+)
+
+// countParallelDials resets c.parallelDials if that has expired.
+func (c *Client) countParallelDials(now time.Time) int {
+	if now.After(c.parallelDials.expiresAt) {
+		c.parallelDials = parallelDials{}
+	}
+	return c.parallelDials.count
+}
+
+// extendParallelDials follows a sign that the hosts are still slow, or still failing.
+func (c *Client) extendParallelDials(now time.Time) {
+	c.countParallelDials(now)
+	c.parallelDials.expiresAt = now.Add(failureLifetime.ToDuration(c.config.ElectionTimeout))
+}
+
+func getMajorityCount(endpoints []*endpoint) int { return len(endpoints)/2 + 1 }
+
+func countOpenConnections(endpoints []*endpoint) (count int) {
+	for _, each := range endpoints {
+		if each.connection != nil {
+			count++
+		}
+	}
+	return count
+}
 
 var (
 	errSurplusConnection = errors.New("the client has a connection to another host")
@@ -48,6 +80,7 @@ type dialReason int
 const (
 	// dialForRequest is for a request that has no healthy connection.
 	dialForRequest dialReason = iota
+	dialForLookup
 	dialForLeader
 	// dialForCopy leaves the credit for one dialForLeader.
 	dialForCopy
@@ -115,10 +148,17 @@ func (c *Client) addDialCredit(replyCount int) {
 
 // reserveDial reports whether the client may dial one more of alternatives, and charges its credit if it must.
 func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now time.Time) bool {
-	if reason == dialForSpreading || reason == dialForRequest && c.reserveParallelDial(alternatives, now) {
+	promptCount := getMajorityCount(alternatives)
+	if reason == dialForLookup {
+		reason, promptCount = dialForRequest, min(promptCount, maxPromptLookupConnections)
+		if len(c.blockedRoutes) == 0 { // no call waits for the answer
+			promptCount = 0
+		}
+	}
+	if reason == dialForSpreading || reason == dialForRequest && c.reserveParallelDial(alternatives, promptCount, now) {
 		return true
 	}
-	if now.Before(c.congestedUntil) || c.parallelDials.count > 1 {
+	if now.Before(c.congestedUntil) || c.countParallelDials(now) > 1 {
 		return false
 	}
 	requiredCredit := repliesPerDial
@@ -132,8 +172,9 @@ func (c *Client) reserveDial(reason dialReason, alternatives []*endpoint, now ti
 	return true
 }
 
-// reserveParallelDial reports whether the open connections to endpoints, if there are any, have had their time.
-func (c *Client) reserveParallelDial(endpoints []*endpoint, now time.Time) bool {
+// reserveParallelDial reports whether the open connections to endpoints, if there are any, have had their time. The delay of
+// c.parallelDials applies once promptCount are open.
+func (c *Client) reserveParallelDial(endpoints []*endpoint, promptCount int, now time.Time) bool {
 	var openCount int
 	var newestAt time.Time
 	for _, each := range endpoints {
@@ -145,7 +186,8 @@ func (c *Client) reserveParallelDial(endpoints []*endpoint, now time.Time) bool 
 		if !connection.isEstablished && (connection.isQueued(now) || connection.silentCheckCount < stalledCheckLimit) {
 			return false
 		}
-		if openCount++; connection.openedAt.After(newestAt) {
+		// A host that has already failed an attempt needs no more time.
+		if openCount++; connection.openedAt.After(newestAt) && each.attemptFailedAt.Before(connection.openedAt) {
 			newestAt = connection.openedAt
 		}
 	}
@@ -153,11 +195,13 @@ func (c *Client) reserveParallelDial(endpoints []*endpoint, now time.Time) bool 
 		return true
 	}
 	dials, checkCount := &c.parallelDials, parallelDialChecks[min(openCount, len(parallelDialChecks)-1)]
-	if now.Sub(newestAt) < time.Duration(checkCount)*c.getMonitorInterval() || now.Sub(dials.lastAt) < scaleBackoff(dials.delay, c.inFlightCount) {
+	if now.Sub(newestAt) < time.Duration(checkCount)*c.getMonitorInterval() ||
+		openCount >= promptCount && now.Sub(dials.lastAt) < scaleBackoff(dials.delay, c.inFlightCount) {
 		return false
 	}
+	c.extendParallelDials(now)
 	delay := c.config.ElectionTimeout << min(dials.count, maxParallelDialDoublings)
-	*dials = parallelDials{count: dials.count + 1, lastAt: now, delay: delay - rand.N(delay/4)}
+	dials.count, dials.lastAt, dials.delay = dials.count+1, now, delay-rand.N(delay/4)
 	return true
 }
 
@@ -181,6 +225,40 @@ func (c *Client) dialHealthyReplica(route *route, isAllowed func(*endpoint) bool
 	return route.findReplica(func(replica *endpoint) bool {
 		return isAllowed(replica) && replica.isHealthy && !replica.isSlow() && c.dialReplica(route, replica, reason)
 	})
+}
+
+// dialLeastRecentlyFailed dials at most one replica, in the order of the last failures of their connections.
+func (c *Client) dialLeastRecentlyFailed(route *route, isAllowed func(*endpoint) bool, reason dialReason) {
+	replicas := slices.Concat(route.replicas[route.cursor:], route.replicas[:route.cursor])
+	slices.SortStableFunc(replicas, func(a, b *endpoint) int { return a.failedAt.Compare(b.failedAt) })
+	for _, replica := range replicas {
+		if isAllowed(replica) && c.dialReplica(route, replica, reason) {
+			return
+		}
+	}
+}
+
+// dialTowardMajority dials one more replica of route, unless the client has connections to a majority. A host that fails
+// requests promptly does not stall, so retries would otherwise alternate between two such hosts.
+func (c *Client) dialTowardMajority(route *route) {
+	if countOpenConnections(route.replicas) < getMajorityCount(route.replicas) {
+		c.dialLeastRecentlyFailed(route, func(*endpoint) bool { return true }, dialForRequest)
+	}
+}
+
+// isNeededForMajority reports whether the client still looks for a host that answers promptly, and without connection would
+// have too few for a majority of some group, or for the lookup that its calls wait for.
+func (c *Client) isNeededForMajority(connection *clientConnection, now time.Time) bool {
+	if now.After(c.parallelDials.expiresAt) {
+		return false
+	}
+	for _, route := range c.routes {
+		if route.isListedAsBlocked && len(c.connections) <= maxPromptLookupConnections ||
+			slices.Contains(route.replicas, connection.endpoint) && countOpenConnections(route.replicas) <= getMajorityCount(route.replicas) {
+			return true
+		}
+	}
+	return false
 }
 
 // getIdleTimeout returns the time without an attempt after which a surplus connection is closed.
@@ -208,7 +286,7 @@ func (c *Client) closeSurplusConnections(now time.Time) (isUndecided bool) {
 			isUndecided = true
 		case c.isLeader(connection.endpoint):
 			connection.surplusCheckAt = time.Time{}
-		case c.isNeededByWatches(connection):
+		case c.isNeededByWatches(connection) || c.isNeededForMajority(connection, now):
 			isUndecided = true
 		default:
 			c.closeConnection(connection, errSurplusConnection, now)
@@ -255,7 +333,7 @@ func (c *Client) closeLeastUsedConnection(now time.Time) {
 	var oldest *clientConnection
 	for connection := range c.connections {
 		if !connection.isWaiting() && !c.isLeader(connection.endpoint) && !c.isNeededByWatches(connection) &&
-			(oldest == nil || connection.surplusCheckAt.Before(oldest.surplusCheckAt)) {
+			!c.isNeededForMajority(connection, now) && (oldest == nil || connection.surplusCheckAt.Before(oldest.surplusCheckAt)) {
 			oldest = connection
 		}
 	}

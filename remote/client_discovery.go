@@ -77,6 +77,15 @@ func (c *Client) locateGroup(route *route, source *endpoint, now time.Time) {
 	})
 }
 
+// refreshWatchedRoutes repeats the lookups of the groups that are watched through connection, which may get no other request.
+func (c *Client) refreshWatchedRoutes(connection *clientConnection, now time.Time) {
+	for _, stream := range connection.streams {
+		if route := c.routes[stream.group]; now.After(route.refreshAt) {
+			c.locateGroup(route, connection.endpoint, now)
+		}
+	}
+}
+
 // recordLookup notes the result of the lookup that was sent at sentAt.
 func (r *route) recordLookup(err error, sentAt time.Time) {
 	r.lookupErr = err
@@ -217,7 +226,7 @@ func (c *Client) chooseContact(l *lookup, source *endpoint, now time.Time) *endp
 	for range c.contacts {
 		contact := c.contacts[l.cursor]
 		isDialDue := c.isDialDue(contact, now)
-		if isDialDue && !c.reserveDial(dialForRequest, c.contacts, now) {
+		if isDialDue && !c.reserveDial(dialForLookup, c.contacts, now) {
 			break
 		}
 		// A repetition would only wait behind the first question, on a connection that is not ready.

@@ -38,6 +38,10 @@ type monitor struct {
 	// recentLatency is a decaying maximum over the attempts that have completed calls, of which the last did so at completedAt.
 	recentLatency time.Duration
 	completedAt   time.Time
+	// slowReplyAt is when the last of those that took over half of WatchTimeout did so.
+	slowReplyAt time.Time
+	// failingSince, if it is after completedAt, is the first stall or failed attempt since then.
+	failingSince time.Time
 }
 
 func (c *Client) getMonitorInterval() time.Duration {
@@ -104,16 +108,45 @@ func (c *Client) recordCompletion(latency time.Duration, now time.Time) {
 	if 2*m.recentLatency > c.config.WatchTimeout {
 		decayCount = minLatencyDecayCount
 	}
+	if 2*latency > c.config.WatchTimeout {
+		m.slowReplyAt = now
+	}
 	m.recentLatency, m.completedAt = max(latency, m.recentLatency-m.recentLatency/decayCount), now
-	if m.quietCount = 0; m.stride > 1 {
+	c.resetQuietCount(now)
+}
+
+// recordHostFailure follows a stall, or the failure of an attempt that might succeed on another host.
+func (c *Client) recordHostFailure(now time.Time) {
+	if m := &c.monitor; !m.failingSince.After(m.completedAt) {
+		m.failingSince = now
+	}
+	c.extendParallelDials(now)
+}
+
+// resetQuietCount makes the monitor check at its full rate until a failover would be due.
+func (c *Client) resetQuietCount(now time.Time) {
+	if c.monitor.quietCount = 0; c.monitor.stride > 1 {
 		c.setStride(1, now)
 	}
+}
+
+// getSilenceTimeout returns the time without input after which the watches of a connection move. Hosts that are short of CPU
+// time send their heartbeats late too. A client that only watches completes no calls, so a slow reply counts for a limited time.
+func (c *Client) getSilenceTimeout(now time.Time) time.Duration {
+	if now.Sub(c.monitor.slowReplyAt) > failureLifetime.ToDuration(c.config.ElectionTimeout) {
+		return c.config.WatchTimeout
+	}
+	return max(c.config.WatchTimeout, c.getStallTimeout())
 }
 
 // getStalledCheckLimit returns the number of checks without a success after which a host is unhealthy. It follows the
 // latency, as TCP's retransmission timeout does. When all hosts are slow, thousands of clients with one request each
 // would otherwise all dial another host, probe the first and send the request twice, and so keep the hosts slow.
 func (c *Client) getStalledCheckLimit() int {
+	// Hosts that have completed nothing for that long are no longer merely slow, and the client has several to try.
+	if m := &c.monitor; m.failingSince.After(m.completedAt) && time.Since(m.failingSince) > maxStalledCheckLimit*c.getMonitorInterval() {
+		return stalledCheckLimit
+	}
 	return min(max(int(2*c.monitor.recentLatency/c.getMonitorInterval()), stalledCheckLimit), maxStalledCheckLimit)
 }
 
@@ -121,8 +154,10 @@ func (c *Client) getStallTimeout() time.Duration {
 	return time.Duration(c.getStalledCheckLimit()) * c.getMonitorInterval()
 }
 
+// isStalled allows for slow replies only from a host that is still healthy.
 func (c *Client) isStalled(connection *clientConnection) bool {
-	return connection.stalledCheckCount > c.getStalledCheckLimit()
+	return connection.stalledCheckCount > stalledCheckLimit &&
+		(!connection.endpoint.isHealthy || connection.stalledCheckCount > c.getStalledCheckLimit())
 }
 
 // stopTimersIfIdle spares a client that sends a few requests a second two wake-ups for each.
@@ -207,9 +242,11 @@ func (c *Client) checkConnections() {
 		connection.silentCheckCount += c.monitor.stride
 		if connection.isEstablished {
 			connection.unansweredCheckCount += c.monitor.stride
+			c.probeBesideQuery(connection, now)
 		}
 		if connection.stalledCheckCount += c.monitor.stride; c.isStalled(connection) {
 			connection.setHealth(false)
+			c.recordHostFailure(now)
 			stalled = append(stalled, connection)
 		}
 	}

@@ -1,9 +1,15 @@
 package remote
 
 import (
-	"slices"
+	"cmp"
+	"errors"
+	"fmt"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
+
+var errNoHandshake = errors.New("the handshake has not finished")
 
 // nextAction is what the client does about an attempt that has no reply yet. retryCall follows one that has failed.
 type nextAction int
@@ -19,6 +25,10 @@ const (
 	actionFollowLeader
 	// actionAbandon ends a read that is stuck beyond its RetryTimeout.
 	actionAbandon
+	// actionWithdraw ends an attempt that still waits for a stalled handshake when its RetryTimeout has elapsed.
+	actionWithdraw
+	// actionSearch looks for a healthy replica for later calls, because this one may start no further attempt.
+	actionSearch
 )
 
 // review holds what the attempts of one pass over a connection have in common. connection is nil when the hedging timer asks.
@@ -36,8 +46,13 @@ func (c *Client) chooseNextAction(r *review, attempt pendingAttempt) nextAction 
 	switch leader := call.getLeader(); {
 	case call.route == nil:
 	case now.Sub(call.startedAt) >= c.config.RetryTimeout:
-		if connection != nil && isOverdue && call.opcode.isRead() && c.shouldAbandonRead(connection, attempt, now) {
+		switch {
+		case connection != nil && isOverdue && call.opcode.isRead() && c.shouldAbandonRead(connection, attempt, now):
 			return actionAbandon
+		case r.isStalled && !connection.isEstablished:
+			return actionWithdraw
+		case r.isStalled && !call.isDone:
+			return actionSearch
 		}
 	case call.isDone || attempt.number != call.attemptCount:
 	case connection == nil:
@@ -66,7 +81,7 @@ func (call *call) getLeader() *endpoint {
 
 // reviewAttempts takes the next action for each attempt of connection. The first success of a call's attempts wins.
 func (c *Client) reviewAttempts(connection *clientConnection, now time.Time) {
-	var abandonedIDs []uint64
+	var abandonedIDs, withdrawnIDs []uint64
 	r := review{connection: connection, isStalled: c.isStalled(connection), stallTimeout: c.getStallTimeout(), now: now}
 	c.reviewCount++
 	for id, attempt := range connection.attempts {
@@ -81,10 +96,20 @@ func (c *Client) reviewAttempts(connection *clientConnection, now time.Time) {
 			}
 		case actionAbandon:
 			abandonedIDs = append(abandonedIDs, id)
+		case actionWithdraw:
+			withdrawnIDs = append(withdrawnIDs, id)
+		case actionSearch:
+			if call.route.searchedReview != c.reviewCount {
+				call.route.searchedReview = c.reviewCount
+				c.findHealthyEndpoint(call, connection.endpoint)
+			}
 		case actionWait, actionHedge:
 		}
 	}
-	slices.Sort(abandonedIDs)
+	if len(withdrawnIDs) > 0 {
+		cause := fmt.Errorf("%w: %w", termraft.ErrTimeout, cmp.Or(c.describeDial(connection), errNoHandshake))
+		c.failAttempts(connection, withdrawnIDs, newFailure(termraft.NotLeader, connection.describeFailure(cause)), now)
+	}
 	c.abandonAttempts(connection, abandonedIDs, now)
 }
 

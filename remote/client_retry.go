@@ -96,11 +96,14 @@ func (c *Client) retryCall(call *call, failed *endpoint, now time.Time) {
 	if errors.Is(call.lastErr, termraft.ErrOverloaded) && failed.dialErr == nil {
 		// Another replica would forward the request to the same leader.
 		failed = nil
-	} else if call.attemptCount < len(call.route.replicas) && c.retryOnHealthyReplica(call, failed, now) {
-		return
-	}
-	if failed != nil {
+	} else {
+		failed.attemptFailedAt = now
+		c.recordHostFailure(now)
+		if call.attemptCount < len(call.route.replicas) && c.retryOnHealthyReplica(call, failed, now) {
+			return
+		}
 		c.locateGroup(call.route, nil, now)
+		c.dialTowardMajority(call.route)
 	}
 	call.excluded = failed
 	c.scheduleRetry(call, now)
@@ -217,6 +220,9 @@ func (c *Client) sendDueRetries() {
 		default:
 			if isMisrouted(due.lastErr) {
 				c.locateGroup(due.route, nil, now)
+			}
+			if due.excluded != nil {
+				c.dialTowardMajority(due.route)
 			}
 			due.deferralCount++
 			c.scheduleRetry(due, now)

@@ -25,6 +25,8 @@ type endpoint struct {
 	dialBackoff  time.Duration
 	failureCount int
 	failedAt     time.Time
+	// attemptFailedAt is the end of the latest attempt that has failed here and might succeed on another host.
+	attemptFailedAt time.Time
 	// dialErr is the error of the latest dial or handshake. While it is set, the host receives only probes.
 	dialErr error
 	// remainingProbeCount is the number of prompt probes that a slow host has yet to answer. It was last slow at slowAt.
@@ -54,10 +56,11 @@ type route struct {
 	window            window
 	retryBudget       retryBudget
 	// exhaustedReview is the Client.reviewCount of the last review in which the group could send no further duplicate.
-	exhaustedReview uint64
-	sequencer       sequencer
-	lookup          lookup
-	lookupErr       error
+	// searchedReview is that of its last actionSearch.
+	exhaustedReview, searchedReview uint64
+	sequencer                       sequencer
+	lookup                          lookup
+	lookupErr                       error
 	// From missingSince to missingAt, every answer to a lookup has said that the group does not exist.
 	missingSince, missingAt time.Time
 	refreshAt               time.Time
@@ -163,8 +166,8 @@ func (call *call) isExcluded(replica, excluded *endpoint) bool {
 }
 
 // findHealthyEndpoint returns a replica that is healthy and not excluded, or nil. Any replica can serve a request,
-// because the library forwards it. The order is: the leader, if it is ready; the next ready replica; one that is being
-// dialled; one that may be dialled; a slow one.
+// because the library forwards it. The order is: the leader, if it is ready; the next ready replica that has not failed during
+// the call, or else the one that has done so least recently; one that is being dialled; one that may be dialled; a slow one.
 func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 	route, leader := call.route, call.route.leader
 	isSpread := call.opcode.isRead() && c.config.ReadFromAnyReplica
@@ -175,7 +178,7 @@ func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 		(!leader.isSlow() || route.confirmedAt.After(leader.slowAt)) {
 		return leader
 	}
-	var slowReplica *endpoint
+	var slowReplica, failedReplica *endpoint
 	for range route.replicas {
 		switch replica := route.getNextReplica(); {
 		case call.isExcluded(replica, excluded):
@@ -184,12 +187,19 @@ func (c *Client) findHealthyEndpoint(call *call, excluded *endpoint) *endpoint {
 		case !c.checkReadiness(replica, route.group):
 		case replica.isSlow():
 			slowReplica = replica
+		case call.attemptCount > 0 && !replica.attemptFailedAt.Before(call.startedAt):
+			if failedReplica == nil || replica.attemptFailedAt.Before(failedReplica.attemptFailedAt) {
+				failedReplica = replica
+			}
 		default:
 			if leader != nil && leader.connection == nil && route.tenure.isStable {
 				c.dialReplica(route, leader, dialForLeader)
 			}
 			return replica
 		}
+	}
+	if failedReplica != nil {
+		return failedReplica
 	}
 	return cmp.Or(c.findUnreadyEndpoint(call, excluded, slowReplica != nil), slowReplica)
 }
@@ -214,7 +224,7 @@ func (c *Client) findUnreadyEndpoint(call *call, excluded *endpoint, hasSlowRepl
 	}
 	dialled := c.dialHealthyReplica(route, isAllowed, reason)
 	if dialled == nil {
-		route.findReplica(func(replica *endpoint) bool { return isAllowed(replica) && c.dialReplica(route, replica, reason) })
+		c.dialLeastRecentlyFailed(route, isAllowed, reason)
 	}
 	return dialled
 }
@@ -232,9 +242,13 @@ func (c *Client) checkReadiness(target *endpoint, group termraft.GroupID) bool {
 
 func (c *Client) sendProbe(target *endpoint, group termraft.GroupID, sentAt time.Time) {
 	target.isProbing = true
+	wasHealthy := target.isHealthy
 	c.sendAttempt(&call{request: Request{Group: group}, opcode: opcodeProbe, handleReply: func(reply *Reply) {
 		now := time.Now()
 		target.isProbing = false
+		if reply.Err == nil && !wasHealthy { // a retry can now go to a host that serves the group
+			c.routes[group].addRetryCredit()
+		}
 		target.nextContactAt = now.Add(c.getMonitorInterval())
 		target.recordProbe(reply.Err == nil && now.Sub(sentAt) < c.hedgedRequests.getHedgeDelay(), now)
 	}}, target, sentAt)

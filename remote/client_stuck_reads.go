@@ -12,6 +12,16 @@ import (
 
 var errStuckQuery = fmt.Errorf("%w: the host answers later requests, but not this query", termraft.ErrTimeout)
 
+// probeBesideQuery keeps a connection that waits for a long Query, and has no other requests, from counting as silent.
+func (c *Client) probeBesideQuery(connection *clientConnection, now time.Time) {
+	if connection.unansweredCheckCount < checksPerElectionTimeout/2 || !connection.isCurrent() || connection.endpoint.isProbing {
+		return
+	}
+	if read := connection.findPendingRead(); read != nil {
+		c.sendProbe(connection.endpoint, read.request.Group, now)
+	}
+}
+
 // recordAnswer keeps what isStuck needs of the reply to attempt.
 func (n *clientConnection) recordAnswer(attempt pendingAttempt, reply *Reply, now time.Time) {
 	if attempt.sentAt.After(n.answeredSentAt) {
@@ -51,12 +61,7 @@ func (c *Client) abandonAttempts(connection *clientConnection, ids []uint64, now
 		return
 	}
 	c.detachConnection(connection, now)
-	reply := wireReply{Reply: newFailure(termraft.Unknown, connection.describeFailure(errStuckQuery))}
-	for _, id := range ids {
-		attempt := connection.attempts[id]
-		delete(connection.attempts, id)
-		c.endAttempt(connection.endpoint, attempt, &reply, false, now)
-	}
+	c.failAttempts(connection, ids, newFailure(termraft.Unknown, connection.describeFailure(errStuckQuery)), now)
 	if len(connection.attempts) == 0 {
 		c.closeConnection(connection, errStuckQuery, now)
 	}

@@ -177,11 +177,12 @@ func (c *Client) checkSilence(connection *clientConnection) {
 	}
 	recheckDelay := c.config.WatchTimeout / 10
 	receivedAt := connection.openedAt.Add(time.Duration(connection.receivedAge.Load()))
-	timeout := max(c.config.WatchTimeout, 2*c.monitor.recentLatency) << min(c.parallelDials.count, maxParallelDialDoublings)
+	timeout := c.getSilenceTimeout(time.Now())
 	remaining := timeout - recheckDelay - time.Since(receivedAt)
 	isSilent := remaining <= 0 && connection.wasSilent
 	if connection.wasSilent = remaining <= 0 && !isSilent; !isSilent {
 		connection.silenceTimer.Reset(min(max(remaining, recheckDelay), c.config.WatchTimeout))
+		c.refreshWatchedRoutes(connection, time.Now())
 		return
 	}
 	connection.setHealth(false)

@@ -5,13 +5,14 @@
   `Query` is run again and again, and the read ends with `ErrTimeout`.
 - **Cause:** A host sends nothing while a `Query` runs, and `checkConnections` closes a connection after 3 ET of silence. The client probes a stalled
   host only when it considers it for a further attempt, so only some connections stay open for longer.
-- **Fix:** None yet, and none was tried. Until a call's `RetryTimeout`, the client could probe each connection on which that call waits. An answer
-  also shows that requests arrive, which [a heartbeat does not](heartbeats-hide-stalled-requests.md).
-- **Test:** `TestQueryThatIsShorterThanRetryTimeoutSucceeds` is expected to fail. It passes with a query of 2 s.
+- **Fix:** The client probes a connection that has a pending read and has answered nothing for ET/2. An answer also shows that requests arrive,
+  which [a heartbeat does not](heartbeats-hide-stalled-requests.md). After `RetryTimeout`, the read counts as stuck, as beside any other traffic.
+- **Cost:** Two probes in each ET of such a query.
+- **Test:** `TestQueryThatIsShorterThanRetryTimeoutSucceeds`.
 
 ## Steps
 
-Three host processes whose `Query` sleeps. A new `remote.Client` makes 50 proposals, waits 3 s, and sends one read. The control also watches an idle key of the group.
+Before the fix. Three host processes whose `Query` sleeps. A new `remote.Client` makes 50 proposals, waits 3 s, and sends one read. The control also watches an idle key of the group.
 
 | Voters | Query | `RetryTimeout` | Without a watch | With a watch |
 |--:|--:|--:|---|---|

@@ -5,7 +5,9 @@
   client that only watched stayed silent once the three voters that it knew were gone.
 - **Cause:** `checkSilence` doubles twice the recent latency for each parallel dial. Only replies to calls lower those two values, and only
   they refresh a group's voters. A watch makes no calls.
-- **Fix:** None yet, and none was tried. Heartbeats or time should lower both values, and open streams should refresh their routes.
-- **Test:** `TestWatchFailsOverPromptlyAfterAnEarlierOutage`, `TestWatchFailsOverPromptlyAfterASlowQuery` and
-  `TestClientThatOnlyWatchesLearnsOfNewVoters` are expected to fail. They pass without the outage, with a prompt query, and with a client
-  that also proposes. Cutting the network instead of delaying the replies did not show the first.
+- **Fix:** The timeout no longer depends on the dials, which [the client's open connections](clients-redial-failed-hosts.md) now bound. A slow reply
+  raises it to the stall timeout of calls, which is at most 2 ET, and only for 10 ET. Open streams refresh their routes.
+- **Cost:** A client that only watches makes a lookup every 10 ET, as one that calls does. Watches leave a host whose heartbeats are over 2 ET apart,
+  however slow the other hosts are.
+- **Tests:** `TestWatchFailsOverPromptlyAfterAnEarlierOutage`, `TestWatchFailsOverPromptlyAfterASlowQuery`, `TestClientThatOnlyWatchesLearnsOfNewVoters`.
+  Cutting the network instead of delaying the replies did not show the first.
