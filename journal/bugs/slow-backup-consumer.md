@@ -7,6 +7,7 @@
   progress after up to 1,600 KiB had been read. With `TCP_NOTSENT_LOWAT` that was 320 KiB for reads of 64 KiB, which make the kernel grow the
   receive buffer, and 125 KiB for reads of 32 KiB. It was 384 KiB for a reader that had been fast at first.
 - **Fix.** The server's sockets have `TCP_NOTSENT_LOWAT`, and the command reads 32 KiB at a time.
+- **Result.** Backups of 36 MB that were read at 600 B/s, 1 KiB/s and 4 KiB/s for 18 minutes all succeeded, in one run each. With 0.5.0 all three failed.
 - **Failed attempt.** With `TCP_NOTSENT_LOWAT` alone, 4 KiB/s passed in 2 of 2 runs, but 1 KiB/s still failed in 1 of 2, after the first MiB.
 - **Wrong guess.** The command's blocks of 1 MiB were blamed, but a read of the response returns about one chunk of 64 KiB.
 - **Rejected.** Without the timeout, any client that stops reading keeps a backup's snapshots. A longer one only lowers the rate.
