@@ -2,6 +2,7 @@ package proposal
 
 import (
 	"math"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/admission"
 	"github.com/lorimer-scheduling/termraft/internal/request"
@@ -162,11 +163,7 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	}
 	last := &applied[count-1]
 	sample := t.host.Monitor.GetSample()
-	// Each message of a round trip may be held. The peers are taken to hold theirs for as long as this host does.
-	networkTime := sample.LatestRoundTrip + 2*sample.HoldTime
-	if leader := t.raft.GetLeaderLink(); leader != nil {
-		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip() + 2*sample.HoldTime
-	}
+	networkTime := t.estimateNetworkTime(last.committedAt - last.dispatchedAt)
 	// An entry can arrive just after a write has begun, so it waits for two.
 	completion := admission.Completion{
 		Size: int(last.size), Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
@@ -180,6 +177,22 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	p.appliedTerm = last.term
 	p.committed.Drop(count)
 	t.group.Quota.SetLimit(p.window.GetQuotaLimit())
+}
+
+// estimateNetworkTime returns the part of commitLatency that the links need without a queue.
+func (t *Tracker) estimateNetworkTime(commitLatency time.Duration) time.Duration {
+	sample := t.host.Monitor.GetSample()
+	roundTrip := sample.LatestRoundTrip
+	if commitLatency > minDistantLatency.ToDuration(t.host.Environment.ElectionTimeout) {
+		// The group's majority may be further away than that of the host's peers. A follower's stands in for its leader's.
+		roundTrip = max(roundTrip, t.raft.GetMajorityRoundTrip())
+	}
+	// Each message of a round trip may be held. The peers are taken to hold theirs for as long as this host does.
+	networkTime := roundTrip + 2*sample.HoldTime
+	if leader := t.raft.GetLeaderLink(); leader != nil {
+		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip() + 2*sample.HoldTime
+	}
+	return networkTime
 }
 
 // MaintainWindow lets the window forget an ended backlog, and refuses the proposals that have waited too long.

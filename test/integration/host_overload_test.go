@@ -238,7 +238,7 @@ func TestOnsetOfAFloodFailsNoHighCall(t *testing.T) {
 	})
 }
 
-// See journal/bugs/distant-majority-starves-window.md. Group 2 makes hosts 2 and 3 peers of host 1, so its majority is near.
+// Group 2 makes hosts 2 and 3 peers of host 1, so the majority of its peers is near.
 func TestGroupWithADistantMajorityRefusesNoModerateLoad(t *testing.T) {
 	getDelay := func() time.Duration { return 150 * time.Millisecond }
 	delayLinks := wrapConnections(func(conn net.Conn, from, to hostID) net.Conn {
@@ -247,12 +247,19 @@ func TestGroupWithADistantMajorityRefusesNoModerateLoad(t *testing.T) {
 		}
 		return netfault.AddDelays(conn, getDelay, getDelay)
 	})
-	knownissue.ExpectFailure(t, "the distant group's calls of each second", func(t *testing.T) {
-		runCluster(t, options{hostCount: 5, groupCount: 2, configure: delayLinks}, func(t *testing.T, c *fixture) {
+	removeNearVoters := map[string]func(*testing.T, *fixture){
+		"removed voter": func(t *testing.T, c *fixture) { requireNoError(t, c.getReplica(1).RemoveMember(t.Context(), 3)) },
+		"crashed voter": func(t *testing.T, c *fixture) {
+			requireNoError(t, c.getReplica(1).RemoveMember(t.Context(), 5))
+			c.CrashHost(3)
+		},
+	}
+	runCases(t, options{hostCount: 5, groupCount: 2, configure: delayLinks}, removeNearVoters,
+		func(t *testing.T, c *fixture, removeNearVoter func(*testing.T, *fixture)) {
 			const secondCount, callsPerSecond = 15, 30
 			leader := c.setLeader(1)
 			requireNoError(t, leader.RemoveMember(t.Context(), 2))
-			requireNoError(t, leader.RemoveMember(t.Context(), 3))
+			removeNearVoter(t, c)
 			l, stream := c.newLoad(), &streamLoad{seconds: make([]streamCounts, secondCount)}
 			for index := range secondCount * callsPerSecond {
 				future := leader.ProposeAsync(newPayload(1 << 10))
@@ -262,5 +269,4 @@ func TestGroupWithADistantMajorityRefusesNoModerateLoad(t *testing.T) {
 			l.stop()
 			stream.expectCommits(t, "distant group's", 5, 98)
 		})
-	})
 }
