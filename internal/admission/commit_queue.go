@@ -44,7 +44,11 @@ type commitQueue struct {
 	// flight, such as that of distant majorities, or of syncs that no small write has measured.
 	baseLatency, unqueuedLatency time.Duration
 	unqueued                     conditionTimer
-	isLimited                    bool
+	// hasBacklog says that the hostWindow has kept proposals waiting for ET/8, which keeps the commits from being late.
+	backlog               conditionTimer
+	hasBacklog, isLimited bool
+	// limitBytes is the last result of finishPeriod.
+	limitBytes int
 }
 
 func (q *commitQueue) recordCompletion(c *Completion) {
@@ -120,9 +124,11 @@ func (q *commitQueue) measureLatency(now, electionTimeout time.Duration) {
 		q.unqueuedLatency = min(q.unqueuedLatency, q.meanLatency)
 	}
 	q.target = newTarget(electionTimeout, &Completion{BaseLatency: max(q.baseLatency, q.unqueuedLatency)}, commitQueueWeight)
+	q.target.fixedLatency = q.baseLatency * 3 / 4
 	q.lateLatency = q.target.latency + burstDuration/2
-	q.isLate = 2*p.lateBytes > p.sampledBytes && q.latency > q.lateLatency
-	if q.meanLatency > q.target.latency-q.target.delay/2 {
+	isQueued := q.meanLatency > q.target.latency-q.target.delay/2
+	q.isLate = 2*p.lateBytes > p.sampledBytes && q.latency > q.lateLatency || isQueued && q.hasBacklog
+	if isQueued {
 		q.queuedAt = now
 	}
 }

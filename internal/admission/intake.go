@@ -65,7 +65,10 @@ func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, lo
 	if hasRefusal && i.wasBinding || isBacklogLasting || areCallersLasting {
 		i.overloadedUntil = now + burstDuration
 	}
+	// On a host that is short of CPU time, the waiting proposals are part of hasBacklog, whose limit allows for its longer latency.
+	load.commits.hasBacklog = load.commits.backlog.update(now, load.HasWaitingGroups && !isSaturated, burstDuration/2)
 	limitBytes := load.commits.finishPeriod(now, elapsed, electionTimeout, hasRefusal, load.usedBytes == 0)
+	load.commits.limitBytes = limitBytes
 	if limitBytes != 0 { // with room for only one large call, the disks would be idle until the next arrives
 		limitBytes += int(quota.largestBytes.Load()) / 2
 	}

@@ -34,8 +34,11 @@ type HostLoad struct {
 	BacklogBytes int
 	// LogBytes counts the bytes that the host has passed to its log, for all groups and origins.
 	LogBytes int
-	ceiling  ceiling
-	commits  commitQueue
+	// HasWaitingGroups says that proposals wait for room in the host's window.
+	HasWaitingGroups bool
+	window           hostWindow
+	ceiling          ceiling
+	commits          commitQueue
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.
@@ -194,9 +197,13 @@ func newTarget(electionTimeout time.Duration, c *Completion, weight float64) tar
 
 // computeGain returns the multiple of the measured work that would finish within t.
 func (w *Window) computeGain(t target, commitLatency, applyLatency time.Duration) float64 {
+	return t.computeGain(commitLatency, applyLatency, w.hasFoundCapacity)
+}
+
+func (t target) computeGain(commitLatency, applyLatency time.Duration, hasFoundCapacity bool) float64 {
 	// Latency grows at most in proportion to the work, so this gain cannot overshoot, even if the base is wrong.
 	gain := float64(t.latency) / float64(commitLatency+applyLatency+1)
-	if w.hasFoundCapacity || gain <= 1 {
+	if hasFoundCapacity || gain <= 1 {
 		return gain
 	}
 	// On long links or slow disks that gain is small. A burst then needs the estimate that leaves out the fixed part.

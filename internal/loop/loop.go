@@ -279,6 +279,9 @@ func (l *Loop) Step(now time.Duration, input *Input) *Output {
 	l.flushReplicas()
 	l.environment.CheckFastQuorums()
 	l.flushReplicas()
+	for l.calls.GrantTurns() {
+		l.flushReplicas()
+	}
 	l.finishInitialization()
 	l.summarizeHost()
 	l.startTasks()

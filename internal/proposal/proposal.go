@@ -60,6 +60,7 @@ type attempt struct {
 	// firstSequence orders the forwarded commands. Unlike sequence, it outlasts a rejection.
 	firstSequence uint64
 	dispatch
+	position admission.Position
 	// isSkipped says that the attempt may be among entries that this replica never saw.
 	isSkipped bool
 	// isDelegated says that the leader reports the commit, at committedIndex.
@@ -389,7 +390,7 @@ func (t *Tracker) ResolveAttempts() {
 			latest = t.commitAttempt(a, entries[i].Position())
 		}
 	}
-	t.abortOvertaken(&latest)
+	t.recordLatestCommit(&latest)
 	t.dropLostAttempts(commitTerm)
 }
 
@@ -407,7 +408,7 @@ func (t *Tracker) ResolveBypassed(items []task.ApplyItem, record *raft.BypassedR
 			items = append(items, task.ApplyItem{Entry: wire.Entry{Index: own.Index}, Request: latest.request})
 		}
 	}
-	t.abortOvertaken(&latest)
+	t.recordLatestCommit(&latest)
 	t.dropLostAttempts(0) // drops only the resolved ones
 	return items
 }

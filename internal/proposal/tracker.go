@@ -30,6 +30,7 @@ type Host struct {
 	// Load sums the trackers' windows.
 	Load admission.HostLoad
 
+	turns        turns
 	attemptCount uint64                          // numbers the proposal attempts, read requests and redundancy checks
 	lastForwards map[forwardSource]forwardWindow // see recordForward
 	// lastForward replaces the element of lastForwards for source, that of the latest frame.
@@ -47,6 +48,7 @@ type Tracker struct {
 	id         wire.GroupID
 	group      *task.Group // nil while the replica is stopped
 	proposals  proposals
+	turn       turnState
 	reads      reads
 	operations fifo.Queue[operation]
 	// firstRejections has an element for each follower whose latest attempt was rejected during a transfer.

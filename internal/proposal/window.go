@@ -24,14 +24,18 @@ func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPendin
 		return p.window.HasRoom() && p.window.GetUsedBytes() < stallLimit || t.mayHaveLostAttempts()
 	}
 	isAtCeiling := false
+	var isHeld [request.PriorityCount]bool // no small proposal may pass a larger one of its priority
+	t.turn.isHeld = false
 	isAllowed := func(call *request.Request) bool {
 		// A high proposal raises the ceiling, which must not let an ordinary one pass those that are held.
 		isAllowed := hasHighPriority(call) || !isAtCeiling && (p.window.IsBelowCeiling() || t.mayHaveLostAttempts())
 		isAtCeiling = isAtCeiling || !isAllowed
-		return isAllowed
+		priority, _ := call.GetFlow()
+		isHeld[priority] = isHeld[priority] || !isAllowed || !t.passHostWindow(call, priority)
+		return !isHeld[priority]
 	}
 	p.dispatchWhile(hasRoom, isAllowed, dispatch)
-	p.isBlocked = p.hasPending() && (isAtCeiling || !hasRoom())
+	p.isBlocked = p.hasPending() && (isAtCeiling || t.turn.isHeld || !hasRoom())
 }
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.
@@ -39,6 +43,9 @@ func (t *Tracker) refuseLateProposals() {
 	p := &t.proposals
 	e := t.host.Environment
 	latency := p.window.GetExpectedLatency()
+	if t.turn.isHeld {
+		latency = max(latency, t.host.Load.GetExpectedLatency(e.Now, e.ElectionTimeout))
+	}
 	if latency == 0 || e.Now < p.lateCheckAt {
 		return
 	}
@@ -79,9 +86,11 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 	if isHigh {
 		t.proposals.window.AddHighBytes(size)
 	}
+	t.turn.creditBytes = max(t.turn.creditBytes-size, 0)
 	t.proposals.attempts.Push(attempt{
 		request: call, sequence: sequence, term: term, firstSequence: firstSequence, isDelegated: isDelegated,
 		dispatch: dispatch{dispatchedAt: t.host.Environment.Now, size: int32(size), isHigh: isHigh, usage: t.proposals.window.Take(size)},
+		position: t.host.Load.RecordDispatch(size, t.host.Environment.Limits.IsLarge(len(call.Data))),
 	})
 }
 
@@ -108,11 +117,20 @@ func hasHighPriority(call *request.Request) bool {
 // endAttempt marks a as resolved.
 func (t *Tracker) endAttempt(a *attempt) {
 	a.request = nil
+	t.host.Load.ReleaseUpTo(a.position)
 	if a.firstSequence != 0 {
 		t.host.Environment.ForwardedCount--
 	}
 	if a.isDelegated {
 		t.countDelegated(-1)
+	}
+}
+
+// recordLatestCommit takes the last of the attempts that have just committed, or the zero value.
+func (t *Tracker) recordLatestCommit(committed *attempt) {
+	if e := t.host.Environment; committed.request != nil {
+		t.host.Load.MeasureCommit(e.Now, e.ElectionTimeout, e.Now-committed.dispatchedAt, committed.position)
+		t.abortOvertaken(committed)
 	}
 }
 

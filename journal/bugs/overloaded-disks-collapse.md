@@ -11,5 +11,6 @@ cost and the failed attempts.
 
 **Tests.** `TestFloodOfManyGroupsIsRefusedAndKeepsTheCapacity` and `TestGroupsWithoutAMajorityDoNotProlongAnOverload`.
 
-**Open.** The calls of an overload's first half second are admitted. At five times the capacity they are seconds of work, and calls of all
-priorities end as `Unknown` until that is written: `TestOnsetOfAFloodFailsNoHighCall`.
+**The onset.** That limit needs late commits, so the calls of an overload's first half second were admitted. At five times the capacity they were seconds
+of work, and calls of all priorities ended as `Unknown` until that was written. They now wait for [the host's window](../host-window.md):
+`TestOnsetOfAFloodFailsNoHighCall`.

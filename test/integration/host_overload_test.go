@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
@@ -224,18 +223,36 @@ func addDelay(delay time.Duration) func(*termraft.Config) {
 	})
 }
 
-// The hosts limit their intake only once they have seen late commits.
+// The hosts have seen no commit of the flood when they get its first calls.
 func TestOnsetOfAFloodFailsNoHighCall(t *testing.T) {
-	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
-		runCluster(t, options{groupCount: floodGroupCount, configure: limitDiskBandwidth}, func(t *testing.T, c *fixture) {
-			c.waitForAllLeaders()
-			l := c.newLoad()
-			high := l.addStream(callStream{100, 128, termraft.PriorityHigh, 1, floodGroupCount}, 2)
-			l.addStream(callStream{5 * floodCapacity / floodEntryBytes, floodEntryBytes, termraft.PriorityNormal, 1, floodGroupCount}, 2)
-			l.stop()
-			high.expectCommits(t, "high", 0, 99)
+	for name, test := range map[string]struct {
+		configure             func(*termraft.Config)
+		hostCount, groupCount int
+		size                  int
+	}{
+		"disks":                {limitDiskBandwidth, 3, floodGroupCount, floodEntryBytes},
+		"disks of five hosts":  {limitDiskBandwidth, 5, floodGroupCount, floodEntryBytes},
+		"disks, few groups":    {limitDiskBandwidth, 3, 10, floodEntryBytes},
+		"disks, small entries": {limitDiskBandwidth, 3, floodGroupCount, 4 << 10},
+		"disks, large entries": {limitDiskBandwidth, 3, floodGroupCount, 8 * floodEntryBytes},
+		"links":                {limitFollowerBandwidth(floodCapacity), 3, floodGroupCount, floodEntryBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := options{hostCount: test.hostCount, groupCount: test.groupCount, configure: test.configure}
+			runCluster(t, o, func(t *testing.T, c *fixture) {
+				const secondCount = 6
+				c.waitForAllLeaders()
+				l, lastGroup, entryRate := c.newLoad(), groupID(test.groupCount), floodCapacity/float64(test.size)
+				high := l.addStream(callStream{100, 128, termraft.PriorityHigh, 1, lastGroup}, secondCount)
+				flood := l.addStream(callStream{5 * entryRate, test.size, termraft.PriorityNormal, 1, lastGroup}, secondCount)
+				l.stop()
+				high.expectCommits(t, "high", 0, 99)
+				sum := flood.sumFrom(0)
+				expectTrue(t, sum.failedCount <= sum.committedCount/50 && float64(sum.committedCount) >= 0.75*entryRate*secondCount,
+					"the flood's calls of each second are %v (committed, refused, failed), expected %.0f commits and refusals", flood.seconds, entryRate)
+			})
 		})
-	})
+	}
 }
 
 // Group 2 makes hosts 2 and 3 peers of host 1, so the majority of its peers is near.

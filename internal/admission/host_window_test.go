@@ -1,0 +1,45 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHostWindowAdmitsTheWorkOfItsTargetLatencyUntilItIsIdle(t *testing.T) {
+	const now, queuedBytes = time.Hour, 1 << 20
+	var h HostLoad
+	position := h.RecordDispatch(queuedBytes, true)
+	h.ReleaseUpTo(position)
+	h.MeasureCommit(now, time.Second, time.Second/32, position)
+	if room := h.GetRoom(now, time.Second); room < 4*queuedBytes-1 || room > 4*queuedBytes {
+		t.Errorf("the room is %d bytes, expected the %d of ET/8", room, 4*queuedBytes)
+	}
+	if room := h.GetRoom(now+2*time.Second, time.Second); room != minIntakeBytes {
+		t.Errorf("the room of an idle host is %d bytes, expected %d", room, minIntakeBytes)
+	}
+}
+
+func TestCommitOfASmallEntryFreesNoRoomOfLargeOnes(t *testing.T) {
+	const now = time.Hour
+	var h HostLoad
+	h.RecordProgress(now)
+	h.RecordDispatch(8<<20, true)
+	position := h.RecordDispatch(1<<10, false)
+	h.ReleaseUpTo(position)
+	h.MeasureCommit(now, time.Second, time.Millisecond, position)
+	if room := h.GetRoom(now, time.Second); room > 0 {
+		t.Errorf("the room is %d bytes, expected none", room)
+	}
+}
+
+func TestOverestimatedSyncsDoNotOpenTheHostWindow(t *testing.T) {
+	const now, queuedBytes = time.Hour, 512 << 10
+	var h HostLoad
+	h.commits.target = newTarget(time.Second, &Completion{FixedLatency: time.Second / 16}, commitQueueWeight)
+	position := h.RecordDispatch(queuedBytes, true)
+	h.ReleaseUpTo(position)
+	h.MeasureCommit(now, time.Second, time.Second/16, position)
+	if room := h.GetRoom(now, time.Second); room > 3*queuedBytes {
+		t.Errorf("the room is %d bytes, expected at most %d", room, 3*queuedBytes)
+	}
+}
