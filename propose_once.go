@@ -43,7 +43,8 @@ var (
 type ValueSizer interface{ GetValueBytes() int }
 
 // RegisterClient returns a new id for [Group.ProposeOnce]. It has the time bound and the errors of [Group.Propose], and
-// is safe to call again after any error.
+// is safe to call again after any error. A registration that has committed within that bound succeeds, even if this
+// replica has not applied it yet.
 //
 // The client must not propose sequence number s+window, or a higher one, while it may still retry s. A client that
 // waits for each result needs a window of 1.
@@ -55,10 +56,20 @@ func (g *Group) RegisterClient(ctx context.Context, window int) (ClientID, error
 	operation := session.Operation{
 		Kind: session.KindRegister, Client: 1 + rand.Uint64N(math.MaxUint64), Argument: uint64(window),
 	}
-	if _, err := g.call(ctx, g.prepareSessionProposal(request.Acquire(), operation)); err != nil {
-		return 0, err
+	call := request.Acquire()
+	call.Argument = request.DecidedByCommit
+	result, err := g.call(ctx, g.prepareSessionProposal(call, operation))
+	// The client's commands follow its registration in the log, so it need not wait for a slow state machine.
+	if err == nil || result.Outcome == Committed && errors.Is(err, ErrTimeout) {
+		return ClientID(operation.Client), nil
 	}
-	return ClientID(operation.Client), nil
+	if result.Outcome != NotLeader { // nobody learns the id, so its slots would only evict other clients
+		future := &Future{group: g.root}
+		g.prepareSessionProposal(&future.request, session.Operation{Kind: session.KindUnregister, Client: operation.Client})
+		g.fenceByContext(ctx, &future.request)
+		g.replica.Submit(&future.request)
+	}
+	return 0, err
 }
 
 // UnregisterClient frees the slots of client. It is idempotent, and has the time bound and errors of [Group.Propose].

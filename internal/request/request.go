@@ -30,6 +30,9 @@ const (
 	KindCheckRedundancy             // wait until a healthy quorum without this host has answered the leader
 )
 
+// DecidedByCommit is the Argument of a session entry that takes effect whenever it commits.
+const DecidedByCommit = 1
+
 // Outcome is what is certain about a proposal.
 type Outcome uint8
 
@@ -173,13 +176,13 @@ func (r *Request) RejectAttempt() {
 }
 
 // MarkCommitted records the position at which the request has committed. A session entry stays Unknown until it is
-// applied, because it may be a duplicate or be refused.
+// applied, because it may be a duplicate or be refused, unless it is DecidedByCommit.
 func (r *Request) MarkCommitted(position wire.Position, now time.Duration) {
 	r.mutex.Lock()
 	if !r.done.Load() {
 		r.committedAfter = r.getOffset(now)
 	}
-	if !r.done.Load() && r.EntryKind != wire.EntrySession {
+	if !r.done.Load() && (r.EntryKind != wire.EntrySession || r.Argument == DecidedByCommit) {
 		r.result.Outcome, r.result.Index, r.result.Term = Committed, position.Index, position.Term
 	}
 	r.mutex.Unlock()
