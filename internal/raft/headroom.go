@@ -36,26 +36,38 @@ type headroom struct {
 	shrunkAt, retryAt time.Duration
 }
 
-// CheckHeadroom returns RejectionOverloaded if an entry of kind must give way to a follower that is catching up. One with
-// isHighPriority may be ahead of the limit, and ordinary entries make up for it.
+// CheckHeadroom returns RejectionOverloaded if an entry of kind must give way to a follower that is catching up, or to the
+// state machines of the majority. One with isHighPriority may be ahead of the limits, and ordinary entries make up for it.
 func (r *Replica) CheckHeadroom(kind wire.EntryKind, isHighPriority bool) wire.RejectionReason {
-	h := &r.leadership.headroom
-	elapsed := r.environment.Now - h.startedAt
-	if isHighPriority {
-		elapsed += r.environment.ElectionTimeout / highPriorityLeadDivisor
+	l, now := r.leadership, r.environment.Now
+	if !l.limitsCommands() || kind == wire.EntryMembership || kind == wire.EntryNoop {
+		return wire.RejectionNone
 	}
-	if h.follower == nil || kind == wire.EntryMembership || kind == wire.EntryNoop ||
-		float64(r.log.last-h.startIndex) <= h.entriesPerSecond*elapsed.Seconds() {
+	var leadTime time.Duration
+	if isHighPriority {
+		leadTime = r.environment.ElectionTimeout / highPriorityLeadDivisor
+	}
+	h := &l.headroom
+	hasHeadroom := h.follower == nil || float64(r.log.last-h.startIndex) <= h.entriesPerSecond*(now-h.startedAt+leadTime).Seconds()
+	if hasHeadroom && l.applyLag.admitEntry(now, leadTime, r.log.last) {
 		return wire.RejectionNone
 	}
 	return wire.RejectionOverloaded
 }
 
-// MaintainHeadroom starts and ends the limit of CheckHeadroom. The applied index must be current, and calls should be a
+// limitsCommands reports whether CheckHeadroom may refuse. It then needs every entry, and the followers' applied indexes.
+func (l *leadership) limitsCommands() bool {
+	return l.headroom.follower != nil || l.applyLag.entriesPerSecond != 0
+}
+
+// MaintainHeadroom starts and ends the limits of CheckHeadroom. The applied index must be current, and calls should be a
 // heartbeat interval apart.
 func (r *Replica) MaintainHeadroom() {
 	if r.leadership == nil {
 		return
+	}
+	if r.group != wire.CatalogGroup { // no load may keep a host from joining
+		r.maintainApplyLag()
 	}
 	e, h := r.environment, &r.leadership.headroom
 	if h.follower != nil {

@@ -85,7 +85,7 @@ func (r *Replica) canLeaderStayOnFastPath() bool {
 			return false
 		}
 	}
-	return l.transfer.deadline == 0 && len(l.reads.pending)+len(l.checks) == 0 && l.headroom.follower == nil &&
+	return l.transfer.deadline == 0 && len(l.reads.pending)+len(l.checks) == 0 && !l.limitsCommands() &&
 		!r.isSnapshotTooLarge
 }
 

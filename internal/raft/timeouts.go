@@ -40,6 +40,8 @@ const (
 	headroomStallTimeout = 2 * timing.ET
 	// headroomRetryDelay keeps the stalled headrooms of a blocked replica to a small share of the time.
 	headroomRetryDelay = 30 * timing.ET
+	// minApplySample is the least time over which the rate of the majority's state machines is measured.
+	minApplySample = timing.ET / 4
 	// minStableDuration is how long a replica must work without interruption before its promotion may make a quorum
 	// harder to reach. See journal/stable-members.md.
 	minStableDuration = 2 * timing.ET

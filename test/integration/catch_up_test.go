@@ -74,3 +74,58 @@ func TestBlockedReplicaDoesNotSlowASaturatedGroup(t *testing.T) {
 		c.requireAppliedRate(10, 480)
 	})
 }
+
+// delayApplies makes each Apply of group 1 on hosts take duration.
+func (c *fixture) delayApplies(duration time.Duration, hosts ...hostID) {
+	for _, host := range hosts {
+		c.GetStateMachine(host, 1).setHook(stepApply, func() error {
+			time.Sleep(duration)
+			return nil
+		})
+	}
+}
+
+func TestLeaderDoesNotOutrunTheStateMachinesOfItsMajority(t *testing.T) {
+	const secondCount, capacity = 20, float64(time.Second / applyDuration)
+	loadFactors := map[string]float64{"a fifth faster": 1.2, "twice as fast": 2, "five times as fast": 5}
+	runCases(t, options{hostCount: 5}, loadFactors, func(t *testing.T, c *fixture, loadFactor float64) {
+		leader := c.setLeader(1)
+		c.delayApplies(applyDuration, 3, 4, 5)
+		l, stream := c.newLoad(), &streamLoad{seconds: make([]streamCounts, secondCount)}
+		for startedAt := time.Now(); time.Since(startedAt) < secondCount*time.Second; {
+			second, future := int(time.Since(startedAt)/time.Second), leader.ProposeAsync(newPayload(0))
+			l.goroutines.Go(func() { stream.recordResult(second, future) })
+			time.Sleep(time.Duration(float64(applyDuration) / loadFactor))
+		}
+		l.stop()
+		sum := stream.sumFrom(0)
+		expectTrue(t, sum.failedCount == 0 && float64(sum.committedCount) >= 0.95*capacity*secondCount,
+			"the calls of each second are %v (committed, refused, failed), expected %.0f commits and refusals", stream.seconds, capacity)
+		c.CrashHost(1)
+		c.CrashHost(2)
+		_, err := c.getReplica(3).Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+	})
+}
+
+func TestSlowMinorityAndBlockedMajorityLimitNoCommands(t *testing.T) {
+	faults := map[string]func(*fixture){
+		"slow minority": func(c *fixture) { c.delayApplies(applyDuration, 4, 5) },
+		"blocked majority": func(c *fixture) {
+			for host := hostID(3); host <= 5; host++ {
+				time.AfterFunc(5*time.Second, c.blockApply(host, 1))
+			}
+		},
+	}
+	runCases(t, options{hostCount: 5}, faults, func(t *testing.T, c *fixture, injectFault func(*fixture)) {
+		c.setLeader(1)
+		l := c.newLoad()
+		l.addClient(1, 1, applyDuration/2, 0)
+		time.Sleep(time.Second + electionTimeout/8)
+		injectFault(c)
+		time.Sleep(7 * time.Second)
+		for _, finished := range l.stop() {
+			requireNoError(t, finished.err)
+		}
+	})
+}
