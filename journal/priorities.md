@@ -117,8 +117,8 @@ A ceiling never holds a host below 1.25 times its earlier rate, so slower links 
 
 ## Not done
 
-- A leader appends forwarded calls in the order of their arrival. Their priorities act on their origin alone, whose window keeps
-  the leader's queues short.
+- A leader appends forwarded calls in the order of their arrival. Their origin's windows keep the leader's queues short.
+  A high priority [is forwarded](bugs/forwarded-call-loses-its-priority.md), but only exempts a call from the leader's refusals for lagging followers.
 - The intake limit distinguishes a group's callers only while that group has a limit of its own too.
 - Read barriers share the loop's backlog fairly, but only `MaxPendingBytes` limits them.
 

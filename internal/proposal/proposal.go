@@ -246,6 +246,9 @@ func (t *Tracker) forwardProposals() {
 		}
 		if t.EnforceFence(item.request) && item.request.BeginAttempt(t.host.Environment.Now) {
 			entry := t.newEntry(item.request)
+			if hasHighPriority(item.request) {
+				entry.Term = wire.ForwardHighPriority
+			}
 			t.proposals.forwardLane = lane
 			if isLarge {
 				entry.Data = item.request.ShareData() // the frame refers to it
@@ -298,7 +301,7 @@ func (h *Host) HandleForward(r *raft.Replica, from *raft.Link, envelope *wire.En
 				reason = r.CheckSpace(entry.Kind, entry.Size())
 			}
 			if reason == wire.RejectionNone {
-				reason = r.CheckHeadroom(entry.Kind, false)
+				reason = r.CheckHeadroom(entry.Kind, entry.Term == wire.ForwardHighPriority)
 			}
 			if reason == wire.RejectionNone {
 				reason = r.Propose(entry, from)

@@ -14,8 +14,11 @@ const (
 
 // Forward carries proposals that the recipient may append in the envelope's term only.
 type Forward struct {
-	Entries []Entry // Index and Term are zero
+	Entries []Entry // Index is zero, and Term is zero or ForwardHighPriority
 }
+
+// ForwardHighPriority is the Term of a forwarded entry whose call has a high priority. Hosts before protocol version 7 ignore it.
+const ForwardHighPriority = 1
 
 // Kind implements Body.
 func (Forward) Kind() MessageKind { return KindForward }

@@ -1,8 +1,12 @@
 package termraft_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/lorimer-scheduling/termraft"
 )
 
 // applyDuration gives a group a capacity of 500 entries a second.
@@ -127,5 +131,23 @@ func TestSlowMinorityAndBlockedMajorityLimitNoCommands(t *testing.T) {
 		for _, finished := range l.stop() {
 			requireNoError(t, finished.err)
 		}
+	})
+}
+
+func TestLeaderThatLimitsAFloodRefusesNoForwardedHighCall(t *testing.T) {
+	runCluster(t, options{hostCount: 5}, func(t *testing.T, c *fixture) {
+		const secondCount = 8
+		c.setLeader(1)
+		c.delayApplies(applyDuration, 3, 4, 5)
+		l, high := c.newLoad(), &streamLoad{seconds: make([]streamCounts, secondCount)}
+		l.addClient(1, 1, applyDuration/2, 0)
+		follower := c.getReplica(2).WithOptions(termraft.CallOptions{Priority: termraft.PriorityHigh})
+		for index := range secondCount * 20 {
+			high.recordResult(index/20, follower.ProposeAsync(newPayload(0)))
+			time.Sleep(time.Second / 20)
+		}
+		isRefused := func(finished call) bool { return errors.Is(finished.err, termraft.ErrOverloaded) }
+		expectTrue(t, slices.ContainsFunc(l.stop(), isRefused), "the leader has refused no call of the flood")
+		high.expectCommits(t, "high", 0, 100)
 	})
 }
