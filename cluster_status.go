@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog"
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/transport"
 )
 
 // HostState is the standing of a host in the catalog. It does not say whether the host is running.
@@ -67,7 +68,7 @@ func (h *Host) describeCluster(ctx context.Context) (ClusterStatus, []*catalogst
 	h.agent.Use(func(agent *catalog.Agent) { known = agent.Describe() })
 	status := ClusterStatus{
 		Incarnation: known.Incarnation, Catalog: describeLocation(CatalogGroupID, &known.Catalog),
-		MinProtocolVersion: h.core.GetProtocolVersions().Min,
+		MinProtocolVersion: max(transport.OldestProtocolVersion, h.GetMinProtocolVersion()),
 	}
 	if err != nil {
 		status.PartialReason = err.Error()

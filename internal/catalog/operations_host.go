@@ -63,38 +63,6 @@ func (a *Agent) DeclareHostLost(host wire.HostID) *Call {
 	}})
 }
 
-// FinalizeUpgrade begins a call that makes the highest protocol version which all hosts speak the minimum. A host may
-// have been rolled back since its last registration, so each must also answer with that version.
-func (a *Agent) FinalizeUpgrade() *Call {
-	var versions survey
-	return a.startCall(&Call{query: catalogstate.Query{AllHosts: true}, handleAnswer: func(call *Call, received *catalogstate.Answer) {
-		version := catalogstate.FindCommonProtocolVersion(a.client.hosts)
-		if call.action != nil || version <= received.MinProtocolVersion {
-			call.finish(nil)
-			return
-		}
-		var silent []wire.HostID
-		for _, record := range received.Hosts {
-			switch c := a.getContact(record.ID); {
-			case !record.IsIncluded():
-			case !versions.isAnsweredBy(c):
-				silent = append(silent, record.ID)
-			case max(c.answer.Rules, c.answer.MaxProtocolVersion) < version:
-				call.finish(nil)
-				return
-			}
-		}
-		if len(silent) == 0 {
-			call.action, call.Err = &catalogstate.Action{Kind: catalogstate.ActionFinalizeUpgrade}, nil
-			return
-		}
-		a.advanceSurvey(&versions, silent, surveyRequest{})
-		call.Err = fmt.Errorf("hosts %v do not answer, and may have last run an older build; "+
-			"start them, declare them lost or decommission them", silent)
-		call.nextAt = a.now + localPollInterval.ToDuration(a.config.ElectionTimeout)
-	}})
-}
-
 // WaitUntilStored begins a call that ends once revision of the registry is durable.
 func (a *Agent) WaitUntilStored(revision uint64) *Call {
 	return a.startLocalCall(func(call *Call) {

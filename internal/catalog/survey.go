@@ -34,6 +34,8 @@ type surveyRequest struct {
 	DeltaSince *uint64 `json:"news_since,omitempty"`
 	// IsInvitation lets an empty host join whatever its Peers are. An earlier release reads wire.CatalogMessage.IsConfirmed.
 	IsInvitation bool `json:"invitation,omitempty"`
+	// PromisedVersion asks the host to speak no lower protocol version from now on.
+	PromisedVersion uint64 `json:"promised_version,omitempty"`
 }
 
 type surveyAnswer struct {
@@ -43,6 +45,8 @@ type surveyAnswer struct {
 	Inventory *inventoryAnswer `json:"census,omitempty"`
 	// MaxProtocolVersion is that of HostSettings, if it exceeds Rules.
 	MaxProtocolVersion uint64 `json:"max_protocol,omitempty"`
+	// PromisedVersion is the identity.Content.PromisedProtocolVersion that the sender has stored.
+	PromisedVersion uint64 `json:"promised_version,omitempty"`
 	// LostHosts tells an empty asker which hosts are declared lost.
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
@@ -91,6 +95,8 @@ type surveys struct {
 	invitations map[wire.HostID]*survey
 	// hasInvitedLearners says that inviteRecoveredLearners has run.
 	hasInvitedLearners bool
+	// promiseRevision is the revision of the registry at which this run has last raised its promise.
+	promiseRevision uint64
 }
 
 // survey asks a set of hosts repeatedly. Only answers to its own requests count. The zero value has not started.
@@ -187,6 +193,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	if version := a.config.Settings.MaxProtocolVersion; version > catalogstate.CurrentRules {
 		m.SurveyAnswer.MaxProtocolVersion = version
 	}
+	m.SurveyAnswer.PromisedVersion = a.answerPromise(request.PromisedVersion)
 	if a.getContact(from).incarnation == 0 {
 		m.SurveyAnswer.LostHosts = a.registry.ListLostHosts()
 	}

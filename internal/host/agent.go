@@ -36,7 +36,7 @@ func (h *Host) loadRegistry(state *wire.HostState) (err error) {
 // GetProtocolVersions returns the versions of the peer protocol that this host may speak in its cluster.
 func (h *Host) GetProtocolVersions() transport.VersionRange {
 	versions := transport.VersionRange{
-		Min: max(transport.OldestProtocolVersion, h.Registry.GetMinProtocolVersion()), Max: transport.ProtocolVersion,
+		Min: max(transport.OldestProtocolVersion, h.Registry.GetMinSpokenVersion()), Max: transport.ProtocolVersion,
 	}
 	for version := range transport.GetCodecs(h.config.Listener) {
 		versions.Max = max(versions.Max, version)

@@ -61,6 +61,8 @@ type StoreRegistry struct {
 	Stamp       wire.CatalogStamp
 	// These say that the minimum protocol version in Data is at least 6, and at least 7.
 	IsProtocol6Finalized, IsProtocol7Finalized bool
+	// IsProtocol7Promised says that the host must not be rolled back, although that minimum may still be lower.
+	IsProtocol7Promised bool
 }
 
 func (event StoreRegistry) handle(l *Loop) {
@@ -73,7 +75,7 @@ func (event StoreRegistry) handle(l *Loop) {
 	if event.IsProtocol6Finalized {
 		l.peers.FinalizeProtocol6()
 	}
-	if event.IsProtocol7Finalized {
+	if event.IsProtocol7Finalized || event.IsProtocol7Promised {
 		l.peers.FinalizeProtocol7()
 	}
 }

@@ -219,6 +219,7 @@ func TestRaisedMinimumVersionClosesOnlyOlderConnections(t *testing.T) {
 		}
 		sendFrames("before")
 		minVersion.Store(ProtocolVersion)
+		host.sendText(2, "before the next tick")
 		time.Sleep(testTimeout / 2)
 		sendFrames("after")
 		host.expectFrames(t, "before")

@@ -19,13 +19,16 @@ type writer struct {
 	window    fragmentWindow
 	numbering numbering
 
+	// isOlderVersion says that the minimum version can still rise above that of the connection.
+	isOlderVersion bool
+
 	isSender, hasWrittenStart, hasWrittenEnd, hasAcknowledged bool
 }
 
 // writeFrames writes signals, and the frames of the lane while c is its sender, until the connection is closed.
 func (c *connection) writeFrames() {
 	t := c.lane.peer.transport
-	w := writer{connection: c}
+	w := writer{connection: c, isOlderVersion: c.version < t.config.GetVersions().Max}
 	defer func() { t.framesDropped.Add(w.countUnrepeatableFrames()) }()
 	for c.ctx.Err() == nil {
 		hasWritten, err := w.writeBatch()
@@ -104,6 +107,11 @@ func (w *writer) takeBatch() {
 func (w *writer) writeBatch() (hasWritten bool, err error) {
 	if w.batch.frameCount == 0 && !w.hasWrittenEnd {
 		w.takeBatch()
+	}
+	// The batch may depend on a minimum that has risen since the handshake.
+	if w.isOlderVersion && w.version < w.lane.peer.transport.config.GetVersions().Min {
+		w.cancel(nil)
+		return true, nil
 	}
 	output, isFinished := &w.batch.buffer, true
 	hasFragments := len(w.batch.largeFrames) > 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -108,5 +109,49 @@ func TestFinalizeUpgradeCountsAStoppedHostUntilItIsDecommissioned(t *testing.T) 
 		expectEqual(c.T, "index of the outdated host", slices.IndexFunc(c.describeCluster(1).Hosts, isOutdated), 5)
 		c.checkError(c.hosts[1].DecommissionHost(c.newContext(), 6))
 		c.finalizeUpgrade(transport.ProtocolVersion + 1)
+	})
+}
+
+func runUpgradedCluster(t *testing.T, test func(c *directoryCluster)) {
+	runDeployment(t, 7, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		c.stopAllHosts()
+		c.configure, _ = newNextRelease()
+		c.startHosts(c.hostIDs...)
+		c.waitForVoters(c.hostIDs...)
+		time.Sleep(recoveryBound)
+		test(c)
+	})
+}
+
+// See journal/bugs/finalization-beside-a-rollback.md.
+func TestHostThatIsRolledBackWhileTheFinalizationWaitsPreventsIt(t *testing.T) {
+	runUpgradedCluster(t, func(c *directoryCluster) {
+		c.stopHosts(6)
+		result, caller, ctx := make(chan error, 1), c.hosts[1], newTimeout(c.T, 20*recoveryBound)
+		go func() { result <- caller.FinalizeUpgrade(ctx) }()
+		time.Sleep(recoveryBound)
+		c.stopHosts(7)
+		c.startHosts(6)
+		time.Sleep(recoveryBound)
+		c.configure = nil
+		c.startHosts(7)
+		c.checkError(<-result)
+		expectEqual(c.T, "minimum protocol version", c.describeCluster(1).MinProtocolVersion, transport.ProtocolVersion)
+		c.rollHosts(nil, 1, 2, 3)
+	})
+}
+
+func TestEveryHostRefusesTheOlderBuildBeforeTheFinalizationCommits(t *testing.T) {
+	runUpgradedCluster(t, func(c *directoryCluster) {
+		c.checkError(c.hosts[1].FinalizeUpgrade(c.newContext()))
+		disks := maps.Clone(c.disks)
+		for id := range disks {
+			disks[id] = c.cloneDisk(id)
+		}
+		c.stopAllHosts()
+		c.disks, c.configure = disks, nil
+		for _, id := range c.hostIDs {
+			_ = expectOpenError(c.T, c.newHostConfig(id), "finalized its upgrade")
+		}
 	})
 }

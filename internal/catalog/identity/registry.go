@@ -85,6 +85,8 @@ type Content struct {
 	// Epoch is that of the last answer. Peers and KnownHosts cover it, so a restart fetches only later changes.
 	Epoch              uint64 `json:"epoch,omitempty"`
 	MinProtocolVersion uint64 `json:"min_protocol,omitempty"`
+	// PromisedProtocolVersion precedes that minimum. The host speaks no lower version, but uses none of its formats yet.
+	PromisedProtocolVersion uint64 `json:"promised_protocol,omitempty"`
 	// IsNew says that the directory began empty and has not joined a catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
@@ -287,6 +289,7 @@ func (r *Registry) EncodeIfChanged(storedRevision uint64) (event loop.StoreRegis
 		Data: catalogstate.EncodeJSON(&r.content), Revision: r.revision, Stamp: stamp, HoldsFences: r.content.isRecoveryUnchecked(),
 		IsProtocol6Finalized: r.content.MinProtocolVersion >= catalogstate.Protocol6Rules,
 		IsProtocol7Finalized: r.content.MinProtocolVersion >= catalogstate.Protocol7Rules,
+		IsProtocol7Promised:  r.content.PromisedProtocolVersion >= catalogstate.Protocol7Rules,
 	}, true
 }
 

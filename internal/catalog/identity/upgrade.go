@@ -14,6 +14,13 @@ func (r *Registry) IsProtocol6Finalized() bool { return r.isProtocol6Finalized.L
 // IsProtocol7Finalized reports, without a lock, whether this host knows that the cluster refuses protocol version 6.
 func (r *Registry) IsProtocol7Finalized() bool { return r.isProtocol7Finalized.Load() }
 
+// GetMinSpokenVersion returns the lowest protocol version in which this host may exchange a frame, or zero for any.
+func (r *Registry) GetMinSpokenVersion() uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(r.content.MinProtocolVersion, r.content.PromisedProtocolVersion)
+}
+
 // FinalizeProtocol6 raises the minimum protocol version to 6. Only the agent calls it.
 func (r *Registry) FinalizeProtocol6() {
 	if r.GetMinProtocolVersion() < catalogstate.Protocol6Rules {
