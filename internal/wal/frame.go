@@ -86,7 +86,9 @@ type frame struct {
 type frameScanner struct {
 	logID uint64
 	// The highest numbers in any valid header so far, including headers of frames whose body is not valid.
-	maxFrameNumber, maxDurableFrame, maxSegmentNumber uint64
+	maxFrameNumber, maxSegmentNumber uint64
+	// latestProof is the highest frame that such a header proves durable, with the segment of that header.
+	latestProof progressMarker
 
 	file         *segmentFile
 	offset       int64
@@ -131,7 +133,7 @@ func (s *frameScanner) findHeader() (frameHeader, error) {
 		default:
 			if header, valid := decodeFrameHeader(data, s.file.number, s.offset); valid {
 				s.maxFrameNumber = max(s.maxFrameNumber, header.number)
-				s.maxDurableFrame = max(s.maxDurableFrame, header.getDurableFrame())
+				s.latestProof = selectLaterMarker(s.latestProof, progressMarker{header.getDurableFrame(), header.segmentNumber})
 				s.maxSegmentNumber = max(s.maxSegmentNumber, header.segmentNumber)
 				return header, nil
 			}

@@ -254,6 +254,7 @@ func (r *recovery) readCopies() (copies []frame, maxFrameNumber uint64, err erro
 			copies = append(copies, next)
 		}
 	}
+	r.maxCopySegment = scanner.maxSegmentNumber
 	// A later write must outrank the copy of a failed one.
 	r.scanner.maxSegmentNumber = max(r.scanner.maxSegmentNumber, scanner.maxSegmentNumber)
 	if vfs.IsDataLoss(err) {

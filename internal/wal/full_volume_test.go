@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -97,6 +98,50 @@ func TestOpenOnAFullVolumeOverwritesNoFrameThatAHeaderProvesDurable(t *testing.T
 	openTestLog(t, Options{FS: filesystem, Directory: testDirectory, Random: newRandom(1)})
 	crashed.Crash(nil)
 	requireThreeEntries(t, crashed)
+}
+
+// See journal/bugs/start-trusts-an-unsynced-rewrite.md.
+func TestOpenOnAFullVolumeSyncsTheRewriteOfAnInterruptedStart(t *testing.T) {
+	const dataBytes = 600 << 10
+	for name, addProof := range map[string]func(*testing.T, *vfs.Memory, *Log) *vfs.Memory{
+		"seal": func(_ *testing.T, memory *vfs.Memory, _ *Log) *vfs.Memory { return memory },
+		"progress marker": func(t *testing.T, memory *vfs.Memory, log *Log) *vfs.Memory {
+			require.NoError(t, log.Close(), memory.Remove(sealPath))
+			return memory
+		},
+		"header of a torn copy": func(t *testing.T, memory *vfs.Memory, log *Log) (crashed *vfs.Memory) {
+			nextCopy := log.copies.lastCopy.selectDisjointRange(dataBytes)
+			log.runConcurrently = func(writeFrame, writeCopy func()) {
+				writeCopy()
+				crashed = memory.Clone()
+				writeFrame()
+			}
+			requireVolumeFull(t, writeEntryOfSize(log, 4, dataBytes))
+			crashed.Crash(nil)
+			require.NoError(t, crashed.FlipBit(copyPath, (nextCopy.start+frameHeaderBytes)*8))
+			return crashed
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memory, log := openLogOnFullVolume(t, dataBytes)
+			memory = addProof(t, memory, log)
+			memory.CloseAll()
+			memory.SetCapacity(0)
+			var killed *vfs.Memory
+			openTestLog(t, Options{Directory: testDirectory, Random: newRandom(2), FS: vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+				if operation == vfs.OperationSync && strings.Contains(path, segmentPrefix) {
+					killed = memory.Clone()
+				}
+				return nil
+			})})
+			killed.SetCapacity(killed.UsedBytes())
+			log, _ = openTestLog(t, Options{FS: killed, Directory: testDirectory, Random: newRandom(3)})
+			killed.SetCapacity(0)
+			require.NoError(t, writeBusyEntry(log, 4))
+			killed.Crash(nil)
+			requireThreeEntries(t, killed)
+		})
+	}
 }
 
 func TestOpenRewritesTheLastFrameWithADepletedReserve(t *testing.T) {

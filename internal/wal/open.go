@@ -301,7 +301,7 @@ func (l *Log) lacksSpaceToCopy(frames []frame) bool {
 // canOverwriteLastFrame reports whether a power loss may garble the last frame, which nothing proves durable.
 // Above maxUnsealedBytes, such a frame either has a copy or was never acknowledged.
 func (r *recovery) canOverwriteLastFrame() bool {
-	return r.hasCopyOfLastFrame() || r.lastFrame.countFrameBytes() > maxUnsealedBytes
+	return r.hasDurableOriginal || r.hasCopyOfLastFrame() || r.lastFrame.countFrameBytes() > maxUnsealedBytes
 }
 
 // rewriteInPlace makes last durable by overwriting it with its own bytes. The next frame starts a new segment.

@@ -40,6 +40,10 @@ type recovery struct {
 	// isLastFrameDurable says that the seal or the progress marker names the write that lastFrame was read from, or that a
 	// later header proves it durable.
 	isLastFrameDurable bool
+	// hasDurableOriginal says that only an earlier write of lastFrame is proved durable. An interrupted start has repeated it.
+	hasDurableOriginal bool
+	// maxCopySegment is the highest segment number in a valid header of copyFile.
+	maxCopySegment uint64
 
 	segments           []*segment // those that are not superseded, oldest first, including retired ones
 	index              index
@@ -127,8 +131,16 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 		r.reportLoss(wire.LossDamaged, "only a superseded write of frame %d is valid", sealed.frameNumber)
 	}
 	// A torn tail starts with an invalid frame that no header proves durable.
-	durableFrame := max(r.scanner.maxDurableFrame, sealed.frameNumber)
-	r.isLastFrameDurable = r.isLastFrameDurable || r.lastFrame.number > 0 && r.lastFrame.number <= durableFrame
+	durableFrame := max(r.scanner.latestProof.frameNumber, sealed.frameNumber)
+	if !r.isLastFrameDurable && r.lastFrame.number > 0 && r.lastFrame.number <= durableFrame {
+		// A proof concerns no write to a later segment than its own.
+		proofSegment := max(sealed.segmentNumber, r.maxCopySegment)
+		if r.scanner.latestProof.frameNumber >= r.lastFrame.number {
+			proofSegment = max(proofSegment, r.scanner.latestProof.segmentNumber)
+		}
+		r.isLastFrameDurable = r.lastFrame.segmentNumber <= proofSegment
+		r.hasDurableOriginal = !r.isLastFrameDurable
+	}
 	for len(r.tailFrames) > 1 && r.tailFrames[0].number <= durableFrame {
 		r.tailFrames = r.tailFrames[1:]
 	}
