@@ -168,6 +168,20 @@ func TestSoleVoterKeepsItsEntriesAfterTwoErasedFramesOfAnotherGroup(t *testing.T
 	})
 }
 
+// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
+func TestSoleVoterKeepsItsEntriesAfterDamageBeforeItsLastRecovery(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected LossDamaged and 5", func(t *testing.T) {
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		f.writeCommand()
+		f.writeCommandAfterDamage()
+		f.replica++ // as recover does
+		f.writeMembership()
+		f.writeCommand()
+		f.requireCommandsFrom(f.lastIndex)
+	})
+}
+
 func TestEntriesAreNotJoinedAcrossDamageThatMayHaveReplacedThem(t *testing.T) {
 	for name, v := range map[string]struct {
 		voterCount wire.HostID

@@ -29,4 +29,4 @@ Several tests hid a frame by flipping a bit of its header, which no longer hides
 Two consecutive frames that have lost both their headers and records still end the join: `TestSoleVoterKeepsItsEntriesAfterTwoErasedFramesOfAnotherGroup`. (a) They held entries of another group.
 (b) They held the deletion of the group, and a new group with as many entries. Only a checksum of the lost bytes differs between the two, so no reader of this format can tell them apart.
 `recover` refuses the group until its loss is accepted, and the files stay in quarantine. A count of deletions in each frame header would decide it, and needs a new format version.
-Damage before a group's last `recover` is also left: that command changes the replica id, as a deletion does.
+Damage before a group's last `recover` is also left: that command changes the replica id, as a deletion does. Its test is `TestSoleVoterKeepsItsEntriesAfterDamageBeforeItsLastRecovery`.
