@@ -1,8 +1,11 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -14,8 +17,9 @@ import (
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
 
-// expectProposalBesideUpload checks that a small proposal does not wait for an upload of 4 s.
-func expectProposalBesideUpload(t *testing.T, cancelsCall bool) {
+// expectProposalBesideUpload checks that a small proposal does not wait for an upload of 4 s, after a canceled
+// proposal of canceledData unless that is nil.
+func expectProposalBesideUpload(t *testing.T, canceledData []byte) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t, termrafttest.Config[*commandList]{})
 		c.SetLeader(testGroup, 1)
@@ -31,10 +35,10 @@ func expectProposalBesideUpload(t *testing.T, cancelsCall bool) {
 		defer upload.Wait()
 		upload.Go(func() { client.Do(t.Context(), Request{Group: testGroup, Data: make([]byte, 1<<20)}) })
 		time.Sleep(100 * time.Millisecond)
-		if cancelsCall {
+		if canceledData != nil {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
-			client.Do(ctx, smallRequest)
+			client.Do(ctx, Request{Group: testGroup, Data: canceledData})
 		}
 		startedAt := time.Now()
 		require.NoError(t, client.Do(t.Context(), smallRequest).Err)
@@ -44,8 +48,40 @@ func expectProposalBesideUpload(t *testing.T, cancelsCall bool) {
 	})
 }
 
-func TestProposalDoesNotWaitForAnUpload(t *testing.T) { expectProposalBesideUpload(t, false) }
+func TestProposalDoesNotWaitForAnUpload(t *testing.T) { expectProposalBesideUpload(t, nil) }
 
 func TestProposalAfterACanceledCallDoesNotWaitForAnUpload(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected at most 2s", func(t *testing.T) { expectProposalBesideUpload(t, true) })
+	expectProposalBesideUpload(t, []byte("small"))
+}
+
+// See journal/bugs/canceled-call-beside-an-upload.md.
+func TestProposalAfterACanceledUploadDoesNotWaitForAnotherUpload(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected at most 2s", func(t *testing.T) { expectProposalBesideUpload(t, make([]byte, chunkBytes+1)) })
+}
+
+func TestUnknownCommandIsNotAppliedAfterALaterOneOfAnySize(t *testing.T) {
+	padding := strings.Repeat(" ", chunkBytes)
+	for _, unknown := range []string{"unknown", "unknown" + padding} {
+		for _, later := range []string{"later", "later" + padding} {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTestCluster(t, termrafttest.Config[*commandList]{})
+				c.SetLeader(testGroup, 1)
+				client := c.newClient(ClientConfig{}, 1)
+				proposeCommand(t, client, "first")
+				proposeCommand(t, client, "first"+padding)
+				c.network.Cut(clientAddress, getServerAddress(1))
+				// This request fails over later than the others, so it keeps the session of uploads busy.
+				responses := make(chan Response, 1)
+				client.Send(Request{Group: testGroup, Data: bytes.Repeat([]byte{' '}, MaxRequestBytes/4)}, func(r Response) { responses <- r })
+				proposeUntilUnknown(t, client, unknown, time.Millisecond)
+				proposeCommand(t, client, later)
+				c.network.HealAll()
+				require.NoError(t, (<-responses).Err)
+				time.Sleep(time.Second)
+				if commands := c.getCommands(); slices.Index(commands, unknown) > slices.Index(commands, later) {
+					t.Errorf("a command of %d bytes that ended as Unknown was applied after a later one of %d", len(unknown), len(later))
+				}
+			})
+		}
+	}
 }

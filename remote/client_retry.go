@@ -286,9 +286,10 @@ func (c *Client) failWaitingCalls() {
 		calls = append(calls, retry.call)
 	}
 	for _, route := range c.routes {
-		calls = append(append(calls, route.blocked...), route.sequencer.waiting...)
-		route.blocked = nil
-		route.sequencer.waiting = nil
+		calls, route.blocked = append(calls, route.blocked...), nil
+		for _, s := range route.getSequencers() {
+			calls, s.waiting = append(calls, s.waiting...), nil
+		}
 	}
 	for _, waiting := range append(calls, c.expired...) {
 		c.failCall(waiting, ErrClientClosed)

@@ -58,7 +58,7 @@ type route struct {
 	// exhaustedReview is the Client.reviewCount of the last review in which the group could send no further duplicate.
 	// searchedReview is that of its last actionSearch.
 	exhaustedReview, searchedReview uint64
-	sequencer                       sequencer
+	sequencer, uploadSequencer      sequencer
 	lookup                          lookup
 	lookupErr                       error
 	// From missingSince to missingAt, every answer to a lookup has said that the group does not exist.

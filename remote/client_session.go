@@ -55,7 +55,7 @@ func (s *session) releaseSequence(sequence uint64) {
 	}
 }
 
-// sequencer gives sequence numbers to the calls of one group.
+// sequencer gives sequence numbers to the small calls of one group, or to its uploads.
 type sequencer struct {
 	// current is nil until a registration succeeds, and after an eviction. A call keeps the session that it started in.
 	current       *session
@@ -63,7 +63,7 @@ type sequencer struct {
 	// waiting holds the active calls that have no sequence number, in order of arrival.
 	waiting []*call
 	// unresolved holds the sessions in which a call has ended as Unknown. An attempt of it may still be on its way, and
-	// would undo later commands. So no call gets a sequence number until each of them is resolved by late replies, or
+	// would undo later commands. So no call of the group gets a sequence number until each of them is resolved by late replies, or
 	// unregistered. That waits until the session is idle, because it would make its other calls Unknown too.
 	unresolved []*session
 	// windowLimit is the largest window that the client may request without having finished as many calls with its
@@ -101,8 +101,34 @@ func (s *sequencer) findObsoleteSession(now time.Time) *session {
 	return nil
 }
 
-func (s *sequencer) canDispatch() bool {
-	return s.current.hasFreeSequence() && len(s.unresolved) == 0
+// getSequencer keeps the uploads out of the sessions of small calls, which could otherwise not be unregistered until an upload ends.
+func (call *call) getSequencer() *sequencer {
+	if len(call.request.Data) > chunkBytes {
+		return &call.route.uploadSequencer
+	}
+	return &call.route.sequencer
+}
+
+func (r *route) getSequencers() [2]*sequencer {
+	return [...]*sequencer{&r.sequencer, &r.uploadSequencer}
+}
+
+func (r *route) hasUnresolvedSession() bool {
+	return len(r.sequencer.unresolved)+len(r.uploadSequencer.unresolved) > 0
+}
+
+// findOldestWaitingCall returns the call that has waited longest for a sequence number, or nil.
+func (r *route) findOldestWaitingCall() (oldest *call) {
+	for _, s := range r.getSequencers() {
+		if len(s.waiting) > 0 && (oldest == nil || s.waiting[0].startedAt.Before(oldest.startedAt)) {
+			oldest = s.waiting[0]
+		}
+	}
+	return oldest
+}
+
+func (r *route) canDispatch(s *sequencer) bool {
+	return s.current.hasFreeSequence() && !r.hasUnresolvedSession()
 }
 
 // popWaiting removes the first waiting call.
@@ -115,13 +141,13 @@ func (s *sequencer) popWaiting() {
 
 // sequenceCall dispatches call as soon as it has a sequence number.
 func (c *Client) sequenceCall(call *call, now time.Time) {
-	s := &call.route.sequencer
-	if len(s.waiting) == 0 && s.canDispatch() {
+	s := call.getSequencer()
+	if len(s.waiting) == 0 && call.route.canDispatch(s) {
 		c.dispatchInSession(call, s.current, now)
 		return
 	}
 	s.waiting = append(s.waiting, call)
-	c.registerSession(call.route, now)
+	c.registerSessions(call.route)
 }
 
 func (c *Client) dispatchInSession(call *call, current *session, now time.Time) {
@@ -135,17 +161,23 @@ func (c *Client) dispatchInSession(call *call, current *session, now time.Time) 
 
 // dispatchWaitingCalls uses the free sequence numbers of route.
 func (c *Client) dispatchWaitingCalls(route *route) {
-	for s := &route.sequencer; len(s.waiting) > 0 && c.ctx.Err() == nil; s.popWaiting() {
+	for _, s := range route.getSequencers() {
+		c.useFreeSequences(route, s)
+	}
+	c.registerSessions(route)
+}
+
+func (c *Client) useFreeSequences(route *route, s *sequencer) {
+	for ; len(s.waiting) > 0 && c.ctx.Err() == nil; s.popWaiting() {
 		first := s.waiting[0]
 		now := time.Now()
 		switch {
 		case first.isDone:
 		case now.Sub(first.startedAt) >= c.config.RetryTimeout:
 			c.expireCall(first)
-		case s.canDispatch():
+		case route.canDispatch(s):
 			c.dispatchInSession(first, s.current, now)
 		default:
-			c.registerSession(route, now)
 			return
 		}
 	}
@@ -153,7 +185,7 @@ func (c *Client) dispatchWaitingCalls(route *route) {
 
 // leaveSession frees the sequence number of a call that has ended with outcome.
 func (c *Client) leaveSession(call *call, outcome termraft.Outcome) {
-	s := &call.route.sequencer
+	s := call.getSequencer()
 	if outcome == termraft.Unknown {
 		call.isUnresolved = true
 		if call.session.unresolvedCount++; call.session.unresolvedCount == 1 {
@@ -199,7 +231,7 @@ func (c *Client) resolveCall(call *call) {
 	}
 	call.isUnresolved = false
 	if call.session.unresolvedCount--; call.session.unresolvedCount == 0 && !call.session.isUnregistering {
-		call.route.sequencer.removeUnresolved(call.session)
+		call.getSequencer().removeUnresolved(call.session)
 		c.dispatchWaitingCalls(call.route)
 	}
 }
@@ -208,20 +240,25 @@ func (s *sequencer) removeUnresolved(resolved *session) {
 	s.unresolved = slices.DeleteFunc(s.unresolved, func(each *session) bool { return each == resolved })
 }
 
-// registerSession starts a registration for the waiting calls of route, if that gives them more sequence numbers or
-// unregisters an obsolete session.
-func (c *Client) registerSession(route *route, now time.Time) {
-	s := &route.sequencer
+// registerSessions starts the registrations that the waiting calls of route need.
+func (c *Client) registerSessions(route *route) {
+	if oldest := route.findOldestWaitingCall(); oldest != nil && c.ctx.Err() == nil {
+		for _, s := range route.getSequencers() {
+			c.registerSession(route, s, oldest.startedAt)
+		}
+	}
+}
+
+// registerSession starts a registration if that gives the waiting calls of s more sequence numbers, or unregisters an obsolete
+// session. Its RetryTimeout counts from startedAt.
+func (c *Client) registerSession(route *route, s *sequencer, startedAt time.Time) {
+	now := time.Now()
 	window, obsolete := s.selectWindow(c.config.MaxSessionWindow), s.findObsoleteSession(now)
 	addsSequences := s.current == nil || s.current.isPinned || window > len(s.current.isReleased)
-	if s.isRegistering || obsolete == nil && (len(s.unresolved) > 0 || !addsSequences) {
+	if s.isRegistering || obsolete == nil && (len(s.waiting) == 0 || route.hasUnresolvedSession() || !addsSequences) {
 		return
 	}
 	s.isRegistering = true
-	startedAt := now
-	if len(s.waiting) > 0 {
-		startedAt = s.waiting[0].startedAt
-	}
 	arguments := binary.AppendUvarint(nil, uint64(window))
 	if obsolete != nil {
 		obsolete.isUnregistering = true
@@ -230,14 +267,13 @@ func (c *Client) registerSession(route *route, now time.Time) {
 	c.dispatchCall(&call{
 		request: Request{Group: route.group, Data: arguments},
 		opcode:  opcodeRegisterSession, route: route, startedAt: startedAt, outcome: termraft.NotLeader,
-		done: func(response Response) { c.handleRegistration(route, window, obsolete, &response.Reply) },
+		done: func(response Response) { c.handleRegistration(route, s, window, obsolete, &response.Reply) },
 	}, nil, now)
 }
 
-func (c *Client) handleRegistration(route *route, window int, obsolete *session, reply *Reply) {
+func (c *Client) handleRegistration(route *route, s *sequencer, window int, obsolete *session, reply *Reply) {
 	c.mutex.Lock()
 	defer c.unlockAndRunCallbacks()
-	s := &route.sequencer
 	registered := &session{oldestSequence: 1, nextSequence: 1, isReleased: make([]bool, window)}
 	err := reply.Err
 	if err == nil {
@@ -250,7 +286,7 @@ func (c *Client) handleRegistration(route *route, window int, obsolete *session,
 		s.current = registered
 		s.removeUnresolved(obsolete)
 	} else {
-		for _, waiting := range s.waiting {
+		for _, waiting := range slices.Concat(route.sequencer.waiting, route.uploadSequencer.waiting) {
 			if waiting.lastErr = err; isPermanent(err) || c.isGroupMissing(waiting) {
 				c.failCall(waiting, nil)
 			}
@@ -272,7 +308,7 @@ func (c *Client) handleMissingValue(call *call, now time.Time) bool {
 	}
 	call.session.isPinned = true
 	c.dispatchWaitingCalls(call.route)
-	blocksNewCalls := call.session.unresolvedCount > 0 && len(call.route.sequencer.waiting) > 0
+	blocksNewCalls := call.session.unresolvedCount > 0 && call.route.findOldestWaitingCall() != nil
 	if !blocksNewCalls || call.outstandingCount > 0 || c.findHealthyEndpoint(call, nil) != nil {
 		return false
 	}
@@ -293,7 +329,7 @@ func (c *Client) handleEviction(call *call, now time.Time) bool {
 	if call.session == nil || !errors.Is(call.lastErr, termraft.ErrClientEvicted) {
 		return false
 	}
-	if s := &call.route.sequencer; s.current == call.session {
+	if s := call.getSequencer(); s.current == call.session {
 		s.windowLimit = min(max(len(s.current.isReleased)/windowGrowthFactor, windowGrowthFactor), DefaultMaxSessionWindow)
 		s.current = nil
 		c.dispatchWaitingCalls(call.route)

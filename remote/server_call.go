@@ -17,6 +17,8 @@ type serverCall struct {
 	query      []byte
 	read       pendingRead // unused unless opcode is cancelable
 	minIndex   uint64
+	// droppedBytes is the size of the first value of a query that has to run again.
+	droppedBytes int
 	// hasBarrier says that a success shows group to have applied all entries that had committed before the call.
 	hasBarrier bool
 	// epoch is the StateEpoch of group before the barrier of a read.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -101,7 +100,7 @@ func TestSlowQueriesWithLargeValuesRunConcurrently(t *testing.T) {
 }
 
 func TestSlowQueriesWithLargeValuesRunConcurrentlyOnASlowLink(t *testing.T) {
-	knownissue.ExpectFailure(t, "the replies took", func(t *testing.T) { checkConcurrentLargeValues(t, 200*time.Millisecond) })
+	checkConcurrentLargeValues(t, 200*time.Millisecond)
 }
 
 // checkConcurrentLargeValues runs queries that end together, for a client that takes transferTime for each value.

@@ -16,6 +16,8 @@ const (
 	// heldValueTimeout, that value is dropped, and its query runs again later.
 	maxUnwrittenValueBytes = 16 << 20
 	heldValueTimeout       = 500 * time.Millisecond
+	// maxRepeatingQueries bounds those that run again at a time, in case their values have grown.
+	maxRepeatingQueries = 8
 	// outputQuantum is the time for which replies wait for further queries of their connection to start, so that they share a
 	// write, and after which a task leaves its goroutine to other connections.
 	outputQuantum = 250 * time.Microsecond
@@ -36,9 +38,10 @@ type output struct {
 	// heldValues do not fit in batch. No query starts meanwhile, so maxRunningQueries bounds them. heldTimer drops them.
 	heldValues []queryResult
 	heldTimer  *time.Timer
-	// repeatedQueries have had their values dropped. They run one at a time, and their second values are kept.
-	repeatedQueries  callQueue
-	isRepeatingQuery bool
+	// repeatedQueries have had their values dropped. Their second values are kept, so as many run at a time as had first values
+	// within maxUnwrittenValueBytes.
+	repeatedQueries                callQueue
+	repeatingCount, repeatingBytes int
 	// hasQueuedTask says that a task is about to call runOutput.
 	hasQueuedTask bool
 }
@@ -86,7 +89,8 @@ func (o *output) hasSpaceFor(reply *wireReply) bool {
 func (o *output) findRunnableQueries() *callQueue {
 	switch {
 	case o.runningQueryCount >= maxRunningQueries || o.getUnwrittenBytes() >= flushBytes:
-	case !o.repeatedQueries.isEmpty() && !o.isRepeatingQuery:
+	case !o.repeatedQueries.isEmpty() && o.repeatingCount < maxRepeatingQueries &&
+		o.repeatingBytes+o.repeatedQueries.first.droppedBytes <= maxUnwrittenValueBytes:
 		return &o.repeatedQueries
 	case !o.queries.isEmpty():
 		return &o.queries
@@ -175,7 +179,10 @@ func (c *serverConnection) runOutput() {
 func (c *serverConnection) runQuery(queries *callQueue) {
 	o := &c.output
 	query, isRepeated := queries.popCall(), queries == &o.repeatedQueries
-	o.isRepeatingQuery = o.isRepeatingQuery || isRepeated
+	if isRepeated {
+		o.repeatingCount++
+		o.repeatingBytes += query.droppedBytes
+	}
 	o.runningQueryCount++
 	if query.read.isAbandoned() {
 		query.result.Outcome, query.err = termraft.NotLeader, errAbandoned
@@ -186,7 +193,8 @@ func (c *serverConnection) runQuery(queries *callQueue) {
 	c.mutex.Lock()
 	o.runningQueryCount--
 	if isRepeated {
-		o.isRepeatingQuery = false
+		o.repeatingCount--
+		o.repeatingBytes -= query.droppedBytes
 	}
 	if isRepeated || o.hasSpaceFor(&result.reply) {
 		c.addQueryResult(&result)
@@ -222,7 +230,9 @@ func (c *serverConnection) dropHeldValues() {
 	defer c.mutex.Unlock()
 	o := &c.output
 	for index := range o.heldValues {
-		o.repeatedQueries.pushCall(o.heldValues[index].query)
+		held := &o.heldValues[index]
+		held.query.droppedBytes = len(held.reply.Value.Data)
+		o.repeatedQueries.pushCall(held.query)
 	}
 	o.heldValues = nil
 }

@@ -6,5 +6,6 @@
 - **Fix.** Such values are held while the writer takes a batch every 0.5 s. No query starts meanwhile. The reproduction took 2.4 s.
 - **Cost.** A paused client pins the values of its running queries, at most 64, for 0.5 s.
 - **Test.** `TestSlowQueriesWithLargeValuesRunConcurrently`.
-- **Open.** A slower client's queries are still repeated one at a time. Holding their values for any progress would let each slow client pin
-  over 500 MiB. `TestSlowQueriesWithLargeValuesRunConcurrentlyOnASlowLink` is expected to fail.
+- **Slow links.** A slower client's queries were still repeated one at a time. Holding their values for any progress would let each slow client pin
+  over 500 MiB. But the first run has shown each value's size, so as many repetitions now run together as fit in 16 MiB, and at most eight. If all their
+  values have grown to the maximum, that pins 72 MiB. The test is `TestSlowQueriesWithLargeValuesRunConcurrentlyOnASlowLink`.
