@@ -38,7 +38,10 @@ func (g *Group) WatchEvents(ctx context.Context, keys KeySet, after Cursor) iter
 			switch cursor = (Cursor{}); {
 			case err == nil:
 				return
-			case ctx.Err() != nil, errors.Is(err, ErrListingFailed), errors.Is(err, ErrNotWatchable),
+			case ctx.Err() != nil:
+				yield(Event{}, wrapError(ctx.Err(), "watch group %d", g.ID()))
+				return
+			case errors.Is(err, ErrListingFailed), errors.Is(err, ErrNotWatchable),
 				errors.Is(err, ErrClosed), errors.Is(err, ErrHalted), errors.Is(err, ErrRemoved):
 				yield(Event{}, err)
 				return

@@ -216,3 +216,34 @@ func TestWatchIsResetByTheRestoreOfItsGroup(t *testing.T) {
 		expectEvents(3, "change(last) ")
 	})
 }
+
+// countdownContext is canceled by the call of Err that uses up remainingCount.
+type countdownContext struct {
+	context.Context
+	cancel         func()
+	remainingCount *int
+}
+
+func (c countdownContext) Err() error {
+	if *c.remainingCount--; *c.remainingCount == 0 {
+		c.cancel()
+	}
+	return c.Context.Err()
+}
+
+func TestWatchEndsWithItsContextsErrorDuringAReset(t *testing.T) {
+	runWatchCluster(t, nil, func(c watchCluster) {
+		c.Propose(1, []byte("a"))
+		c.WaitForReplicas(1)
+		for remainingCount := 1; remainingCount <= 4; remainingCount++ {
+			parent, cancel := context.WithCancel(c.t.Context())
+			ctx, foreignCursor := countdownContext{parent, cancel, new(remainingCount)}, termraft.Cursor{Lineage: 1, Index: 1, Term: 1}
+			for _, err := range c.GetGroup(1, 1).WatchEvents(ctx, allKeys, foreignCursor) {
+				if err != nil && !errors.Is(err, context.Canceled) {
+					c.t.Errorf("the watch that is canceled at check %d has ended with %v, expected context.Canceled", remainingCount, err)
+				}
+			}
+			cancel()
+		}
+	})
+}
