@@ -34,6 +34,8 @@ type peer struct {
 	isGroupPeer bool
 	members     []wire.HostID // see SetSharedGroup
 	suspectedAt time.Time     // or zero
+	// askedRelayCount is the number of attempts through a relay since suspectedAt.
+	askedRelayCount int
 	// dialedAddress is the address of the last direct connection that this host has dialed.
 	dialedAddress string
 	working       workingAddress
@@ -71,7 +73,7 @@ func (t *Transport) SetSuspected(id wire.HostID, isSuspected bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.getPeer(id)
-	p.suspectedAt = time.Time{}
+	p.suspectedAt, p.askedRelayCount = time.Time{}, 0
 	if isSuspected {
 		p.suspectedAt = time.Now()
 		signal(p.dials.suspicion)

@@ -139,6 +139,10 @@ func (p *peer) getRelayTiming(isFirst bool) (delay, timeout time.Duration) {
 		if isFirst && p.dials.failureCount == 0 {
 			delay = max(silence/4, minRelayDelay)
 		}
+		// Any relay that has not been asked may work. That costs a dead host's peers only one faster attempt for each.
+		if p.askedRelayCount < len(p.members) {
+			delay = min(delay, max(t.config.Timeout/10, minKeepaliveWait))
+		}
 		// The suspicion lasts until the lanes are connected, so it must not delay those that follow the first tunnel.
 		if isFirst && hasTunnel && p.dials.task.purpose == purposeConnect {
 			delay = min(delay, minKeepaliveWait)
@@ -152,6 +156,7 @@ func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.D
 	t, d := p.transport, &p.dials
 	t.mutex.Lock()
 	relays := p.members
+	p.askedRelayCount++
 	t.mutex.Unlock()
 	for range relays {
 		if ctx.Err() != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/memnet"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -199,6 +198,4 @@ func checkRelaySearchTime(t *testing.T, candidateCount int) {
 
 func TestSearchFindsTheOnlyRelayAmongFifteenCandidates(t *testing.T) { checkRelaySearchTime(t, 15) }
 
-func TestSearchFindsTheOnlyRelayAmongThirtyCandidates(t *testing.T) {
-	knownissue.ExpectFailure(t, "no relay was found", func(t *testing.T) { checkRelaySearchTime(t, 30) })
-}
+func TestSearchFindsTheOnlyRelayAmongThirtyCandidates(t *testing.T) { checkRelaySearchTime(t, 30) }

@@ -1,4 +1,4 @@
-# The search for the only working relay among dozens is slow (open)
+# The search for the only working relay among dozens was slow
 
 A model that tested [the fix for the choice of relays](relay-of-other-group.md) suspected it. A test of the transport in virtual time
 confirmed it. It has not been shown on real processes.
@@ -13,4 +13,9 @@ confirmed it. It has not been shown on real processes.
 each of its peers would make up to 50 handshakes a second for far longer. Such dials [have overloaded large clusters](../connections.md),
 and that cost was not measured. In a cluster, other candidates may also find the relay, and then work as relays themselves.
 
-**Tests.** `TestSearchFindsTheOnlyRelayAmongFifteenCandidates`. Expected to fail: `TestSearchFindsTheOnlyRelayAmongThirtyCandidates`.
+**Fix.** Until it has made as many attempts as there are candidates, a search waits at most ET/10 before each. The only relay among 45 is then found
+within 5 s. The high rate ends with that first pass, and the later attempts are spaced as before.
+
+**Cost.** Each peer of a silent dead host makes up to one more attempt for each candidate, at ten a second. That was not measured on real machines.
+
+**Tests.** `TestSearchFindsTheOnlyRelayAmongFifteenCandidates` and `TestSearchFindsTheOnlyRelayAmongThirtyCandidates`.
