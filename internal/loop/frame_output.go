@@ -1,6 +1,8 @@
 package loop
 
 import (
+	"time"
+
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -13,7 +15,7 @@ func (l *Loop) finishFrames() {
 		LeastRoundTrip: sample.LeastRoundTrip.Own, Silence: sample.Silence,
 	}
 	service := sample.Service
-	service.WithheldPermille = e.WithheldPermille
+	service.WithheldPermille, service.ElectionTimeout = e.WithheldPermille, uint64(e.ElectionTimeout/time.Microsecond)
 	held := e.Outgoing[:0]
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)

@@ -86,8 +86,17 @@ func (r *Replica) recordLeaderContact(contactAt time.Duration) {
 	f := &r.following
 	f.contactAt = max(f.contactAt, contactAt)
 	if f.leader != nil && !f.leader.Suspected {
-		r.timer.deadline = f.contactAt + r.environment.ElectionTimeout
+		r.timer.deadline = f.contactAt + r.getLeaderTimeout()
 	}
+}
+
+// getLeaderTimeout returns the silence after which the replica gives up its leader. Heartbeats follow the leader's election timeout.
+// Only the replies to this host's exchanges, which stand for them after an announcement, follow its own.
+func (r *Replica) getLeaderTimeout() time.Duration {
+	if r.hasAnnouncedLeader() {
+		return r.environment.ElectionTimeout
+	}
+	return max(r.environment.ElectionTimeout, r.following.leader.ElectionTimeout)
 }
 
 // handleAppend reports false if the message is one that no correct leader sends.

@@ -29,7 +29,7 @@ func (r *Replica) HandleSuspicion(link *Link) bool {
 		r.reconsiderPreVote()
 	default:
 		r.campaign = nil
-		r.timer = electionTimer{deadline: r.following.contactAt + r.environment.ElectionTimeout}
+		r.timer = electionTimer{deadline: r.following.contactAt + r.getLeaderTimeout()}
 	}
 	return true
 }

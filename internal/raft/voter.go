@@ -97,7 +97,7 @@ func (r *Replica) isSticky() bool {
 	r.refreshLeaderContact()
 	e := r.environment
 	return r.leadership != nil || r.following.leader != nil && !r.following.leader.Suspected &&
-		(e.Now-r.following.contactAt < stickyLeaderTimeout.ToDuration(e.ElectionTimeout) || e.Now < e.ResumeAt)
+		(e.Now-r.following.contactAt < stickyLeaderTimeout.ToDuration(r.getLeaderTimeout()) || e.Now < e.ResumeAt)
 }
 
 // requireCampaign lets the newest log win: a replica that blocks a candidate must campaign itself, or the group stalls.

@@ -82,6 +82,7 @@ func (info *FrameInfo) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Ignorable(2), &info.Service.FrameWait)
 	VisitUvarint(c, Ignorable(3), &info.Service.HighApplyTime)
 	VisitUvarint(c, Ignorable(4), &info.Service.WithheldPermille)
+	VisitUvarint(c, Ignorable(5), &info.Service.ElectionTimeout)
 }
 
 // The tagged fields of a message end its body.

@@ -56,6 +56,8 @@ type ServiceReport struct {
 	HighApplyTime uint64
 	// WithheldPermille is the part of the groups that a host which was slow does not take yet.
 	WithheldPermille uint64
+	// ElectionTimeout is that of the host, which sets the interval of its heartbeats. It is zero before protocol version 7.
+	ElectionTimeout uint64
 }
 
 func (r *HostReport) appendTo(buffer []byte) []byte {
