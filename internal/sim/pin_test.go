@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/raft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -96,5 +97,25 @@ func TestTransferOnARemovedReplicaFailsPromptly(t *testing.T) {
 		s.waitForSuccess(removal)
 		s.waitForResults(c)
 		s.require(errors.Is(c.getResult().Err, request.ErrRemoved), "the transfer has ended with %+v", *c.getResult())
+	})
+}
+
+// See journal/bugs/transfer-undone.md. The zones precede the transfer, but only host 4 has heard of them.
+func TestTransferOverridesTheLeaderZonesThatOnlyAFourthHostKnew(t *testing.T) {
+	if *scriptSeedLimit == 0 {
+		t.Skip("-script-seeds is 0")
+	}
+	knownissue.ExpectFailure(t, "the target leads", func(t *testing.T) {
+		t.Run("script", func(t *testing.T) {
+			runScript(t, getScriptSettings(5), 1, func(s *script) {
+				hint := raft.Hint{PreferredLeaders: []wire.HostID{5}, LeaderZones: wire.CatalogStamp{Lineage: 1, Epoch: 7}}
+				s.getHost(4).process.PostEvent(loop.SetHint{Group: s.getReplica(4).handle, Hint: hint})
+				s.runFor(electionTimeout / 100)
+				s.waitForSuccess(s.getReplica(3).transferTo(2))
+				s.runFor(electionTimeout / 10)
+				s.getHost(2).process.PostEvent(loop.SetHint{Group: s.getReplica(2).handle, Hint: hint})
+				s.requireAlways(5*electionTimeout, "the target leads", func() bool { return s.getRaft(2).IsLeader() })
+			})
+		})
 	})
 }
