@@ -41,4 +41,10 @@ var livenessDefects = []defect{
 	{"sleeping replica has no election timer", "loop/election_timer.go", "nextTickAt = raft.Never", "return"},
 	{"drain leaves sleeping leaders", "loop/leadership.go", "l.queueInWindow(handoverWindow, r)", "_ = r"},
 	{"idle group keeps its heartbeats", "raft/leader.go", "r.announceLeadership(f)", "false"},
+
+	// Pacing.
+	{"backlogged host gets repetitions", "raft/pacing.go", "return !p.isBacklogged", "return true"},
+	{"backlogged host gets heartbeats", "raft/pacing.go", " || f.link.pacing.isBacklogged", ""},
+	{"call begins a rejoin without a slot", "raft/pacing.go", "f.awaitsRejoin, f.paused = true, true", ""},
+	{"urgent work has no window", "loop/window.go", "2*l.getWindowSize(kind)", "1000"},
 }
