@@ -16,6 +16,28 @@ All fixes apply only to hosts with over 2,500 groups.
 | The restarted host kept all replicas awake that waited for their replay. Their ticks, housekeeping and flushes took three quarters of its core, which starved the replay | They sleep. A replica with a call or a leader goes first |
 | The catalog's hints woke all leaderless replicas at once. An emptied host also sent 400,000 member queries | A hint only flushes such a replica, and its timer asks. No member query wakes a replica |
 
+## Results
+
+Five one-core hosts take 3,000 proposals a second each, on random groups. Each figure is one run, on a machine whose other work changed its speed by
+up to a factor of two. The runs with 100,000 groups after the fix predate its last changes to the member queries and hints, except the wipes.
+
+| Fault | Before | After |
+|---|---|---|
+| Restart, 40,000 groups | The host's calls failed for 10 s. On a slower day, all hosts collapsed | No failed call |
+| Restart, 100,000 groups | The host served nothing for the remaining 30 s | It serves after 12 s, and has caught up after 24. The other hosts' calls all succeed |
+| Pause of 6 s, 100,000 groups | Not run | The other hosts' calls all succeed, within 1.6 s. The host serves 3 s after it resumes |
+| Wipe, 100,000 groups | No commit on any host from 6 s on, and almost no leader | The other hosts keep their leaders. In their worst 3 s they commit 26% and 71% of their load, in two runs |
+
+A deferred rejoin leaves a busy group without that replica for as long as an idle one. The steady state has one more comparison for each heartbeat.
+
+## What remains
+
+A rebuild still overloads one-core hosts with 100,000 groups. Beside the promotions, they then apply a report for each group to the catalog, and mark a heap of
+1.1 GB. A third run, in which the load alone took twice the usual time of the loop and the member queries were not yet reduced, had no commits for 12 s.
+A smaller window for rejoins while the loop is late gave 30 to 70% of the load for 25 s, in one run, and was not kept.
+
+A host that is paused or cut off still wakes all its leaders in one step, since they must resign in time. With 100,000 groups its loop was 1.3 s late after a pause.
+
 ## What failed
 
 - **Pacing alone.** With 100,000 groups the other hosts were fine, but the restarted one served almost nothing after 39 s. We had blamed only
