@@ -124,7 +124,8 @@ func (f *replicaFacts) hasOutlivedGroup() bool {
 	}
 	// The replica may have found a successor that is adding the host, whose leader then has to start it again.
 	hasFoundPredecessor := record.State == catalogstate.GroupDestroyed || f.startsGroups && !slices.Contains(record.FormerOthers, f.self)
-	return f.wasListedBefore || summary.HasFoundGroup && hasFoundPredecessor
+	// A start that the agent has requested can run after the destruction. The program awaits no later group with that replica.
+	return f.wasListedBefore || summary.Group.IsFromCallback.Load() || summary.HasFoundGroup && hasFoundPredecessor
 }
 
 // isWaitingToJoin reports whether nothing shows that the host has ever been a member. The program may then have started

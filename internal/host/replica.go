@@ -52,9 +52,6 @@ type Replica struct {
 	machine MachineIdentity
 	// hasUsedMachine says that the state machine has state from the previous run, which a restore must replace.
 	hasUsedMachine bool
-	// isFromCallback says that Config.NewUnknownReplica has made the replica, and the program has neither claimed nor
-	// stopped it.
-	isFromCallback atomic.Bool
 	// isStopRequested says that the program has stopped the replica, and hasSnapshot that it had a snapshot then.
 	isStopRequested, hasSnapshot atomic.Bool
 	onDeleted                    func()
@@ -114,7 +111,7 @@ func (r *Replica) protectForeignDatabase(onDeleted func()) func() {
 // Stop is StopAndWait, but first takes a snapshot if the replica has none. A database gets one too, because no
 // backup can read it once the replica has stopped.
 func (r *Replica) Stop(ctx context.Context) error {
-	r.isFromCallback.Store(false)
+	r.Handle.IsFromCallback.Store(false)
 	r.ensureSnapshot(ctx)
 	return r.StopAndWait(ctx)
 }
@@ -143,7 +140,7 @@ func (r *Replica) stopForTakeover() {
 
 // StopAndWait stops the replica, and waits until its state machine and jobs have returned, or ctx is done.
 func (r *Replica) StopAndWait(ctx context.Context) error {
-	r.isFromCallback.Store(false)
+	r.Handle.IsFromCallback.Store(false)
 	r.isStopRequested.Store(true)
 	r.beginStop()
 	select {

@@ -21,7 +21,7 @@ func (h *Host) StartReplica(replica *Replica) (*Replica, error) {
 		switch {
 		case err == nil:
 			return replica, nil
-		case running == nil || !running.isFromCallback.Swap(false):
+		case running == nil || !running.Handle.IsFromCallback.Swap(false):
 			return nil, err
 		case running.machine.isSameAs(replica.machine):
 			return running, nil
@@ -45,7 +45,7 @@ func (h *Host) registerReplica(replica *Replica) (running *Replica, err error) {
 		return nil, request.ErrClosed
 	case entry.isBusy():
 		return entry.run, ErrGroupRunning
-	case entry.isStoppedByProgram && replica.isFromCallback.Load(): // it has run and stopped during the callback
+	case entry.isStoppedByProgram && replica.Handle.IsFromCallback.Load(): // it has run and stopped during the callback
 		return nil, ErrGroupRunning
 	case replica.hasUsedMachine && !willRestore:
 		return nil, errMachineUsed

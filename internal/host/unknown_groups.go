@@ -118,7 +118,7 @@ func (h *Host) startUnknownGroup(id wire.GroupID) error {
 	if replica == nil {
 		return err
 	}
-	replica.isFromCallback.Store(true)
+	replica.Handle.IsFromCallback.Store(true)
 	_, err = h.registerReplica(replica)
 	return err
 }

@@ -33,6 +33,8 @@ type Group struct {
 	ID            wire.GroupID
 	InitialVoters []wire.HostID // ascending
 	VoterCount    int           // with which InitialVoters creates the group
+	// IsFromCallback says that the host has started the run on its own request, and the program has neither claimed nor stopped it.
+	IsFromCallback atomic.Bool
 	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
 	Quota admission.GroupQuota
 

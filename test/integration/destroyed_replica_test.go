@@ -2,6 +2,8 @@ package termraft_test
 
 import (
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,5 +120,50 @@ func TestRebuildWithoutACopyKeepsADestroyedIDDestroyed(t *testing.T) {
 		expectEqual(c.T, "groups", fmt.Sprint(c.describeCluster(6).Groups), "[{1 [6] [] 0 []}]")
 		c.takeBackup(6, termraft.BackupOptions{})
 		c.createGroup(6, 2, 6)
+	})
+}
+
+// See journal/bugs/late-start-of-a-destroyed-group.md.
+func TestStartThatEndsAfterTheDestructionLeavesNoReplica(t *testing.T) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		const groupCount = 10
+		var openCount atomic.Int64
+		c.usesCallback = true
+		c.configure = func(config *termraft.Config) {
+			startGroup, isSlow := config.OnUnknownGroup, config.HostID == 3
+			config.OnUnknownGroup = func(id groupID) (termraft.GroupConfig, bool) {
+				if isSlow {
+					time.Sleep(electionTimeout / 2)
+				}
+				openCount.Add(1)
+				groupConfig, _ := startGroup(id)
+				groupConfig.OnDeleted = func() { openCount.Add(-1) }
+				return groupConfig, true
+			}
+		}
+		c.restartHosts(c.hostIDs...)
+		time.Sleep(recoveryBound)
+		var callers sync.WaitGroup
+		for id := range groupID(groupCount) {
+			callers.Go(func() {
+				ctx := newTimeout(c.T, 6*recoveryBound)
+				if err := c.hosts[1].CreateGroup(ctx, id+1, termraft.Placement{VoterCount: 3}); err != nil {
+					c.Error(err)
+				} else if err := c.hosts[1].DestroyGroup(ctx, id+1); err != nil {
+					c.Error(err)
+				}
+			})
+		}
+		callers.Wait()
+		time.Sleep(6 * recoveryBound)
+		for _, host := range c.hostIDs {
+			expectEqual(c.T, fmt.Sprint("the number of running groups on host ", host), len(c.hosts[host].Groups()), 0)
+			expectEqual(c.T, fmt.Sprint("the number of stored groups on host ", host), len(c.hosts[host].StoredGroups()), 0)
+		}
+		expectEqual(c.T, "the number of runs without a call of OnDeleted", openCount.Load(), 0)
+
+		c.checkError(c.requestGroup(1, 1, 1, 2, 3))
+		time.Sleep(recoveryBound)
+		c.commitCommand(3, 1, "first")
 	})
 }
