@@ -113,7 +113,8 @@ type SnapshotSizer interface {
 
 // StateHasher is an optional interface of a [StateMachine]. The replicas compare their hashes at a common index: every
 // ten election timeouts while the state changes, after a restart or a Restore, and for each new snapshot.
-// A replica that differs from a majority of the voters halts with [ErrDiverged].
+// A replica that differs from a majority of the voters halts with [ErrDiverged]. While no hash has a majority, and another
+// has as many voters as its own, it refuses reads and commands.
 type StateHasher interface {
 	// HashState returns a hash of the state, which must not depend on the process, the platform or the program's
 	// version. No entry is applied during the call, so keep the hash of a large state up to date in Apply. Zero leaves

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/request"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Admit charges a call to the group's share of memory and copies its data, or returns the cause of its refusal.
@@ -15,11 +16,19 @@ func (r *Replica) Admit(call *request.Request, isBatchTail bool) error {
 		return call.GetResult().Err
 	case r.host.isClosed.Load():
 		return request.ErrClosed
+	case r.Handle.IsDisputed.Load() && dependsOnState(call):
+		return loop.ErrCallDisputed
 	case isCharged && !r.Handle.Quota.Charge(call, isBatchTail):
 		return request.ErrOverloaded
 	}
 	call.CopyData()
 	return nil
+}
+
+// dependsOnState reports whether the state machine supplies the result of call, or is read after it.
+func dependsOnState(call *request.Request) bool {
+	return call.Kind == request.KindRead || call.Kind == request.KindWaitApplied ||
+		call.Kind == request.KindPropose && (call.EntryKind == wire.EntryCommand || call.EntryKind == wire.EntrySession)
 }
 
 // Submit passes call to the loop if it is admitted, and ends it otherwise.

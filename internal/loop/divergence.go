@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -12,6 +13,10 @@ import (
 )
 
 const rebuildAdvice = "find the non-determinism in Apply or Restore, then run termraft rebuild (Host.RebuildReplica)"
+
+// ErrCallDisputed is the status of a replica with task.Group.IsDisputed, and the cause with which it refuses reads and commands.
+var ErrCallDisputed = errors.New("a voter has another state hash, and no state has a majority; start the voters that are down, or " +
+	rebuildAdvice + " on the wrong replicas")
 
 func (l *Loop) startHashChecks(r *replica) {
 	e := &l.environment
@@ -120,6 +125,24 @@ func (l *Loop) compareStateHash(r *replica) {
 	l.verifyStreams(r)
 	l.updateOffers(r)
 	l.publishConfirmation(r)
+	l.publishDispute(r)
+}
+
+// publishDispute starts or ends the refusal of reads and commands. The replica still applies entries, so that a later check
+// can decide. The catalog keeps serving, because its repair needs it.
+func (l *Loop) publishDispute(r *replica) {
+	isDisputed := r.machine.detector.IsDisputed() && r.hasValidState() && r.id != wire.CatalogGroup
+	if isDisputed != r.group.IsDisputed.Load() {
+		r.group.IsDisputed.Store(isDisputed)
+		l.publishView(r, true)
+	}
+}
+
+func (r *replica) getDisputeError() error {
+	if r.group != nil && r.group.IsDisputed.Load() {
+		return ErrCallDisputed
+	}
+	return nil
 }
 
 func (l *Loop) haltDiverged(r *replica, occasion string) {

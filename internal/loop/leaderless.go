@@ -64,5 +64,5 @@ func (l *Loop) getStatusError(r *replica) error {
 			groupErr = cmp.Or(r.creationErr, groupErr) // why the recovery or restore is unconfirmed
 		}
 	}
-	return cmp.Or(l.config.AdoptionErr, l.getEligibilityError(r), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
+	return cmp.Or(l.config.AdoptionErr, l.getEligibilityError(r), r.getDisputeError(), groupErr, hostErr, creationErr, l.getDiskError(r), lastErr)
 }

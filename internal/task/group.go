@@ -35,6 +35,8 @@ type Group struct {
 	VoterCount    int           // with which InitialVoters creates the group
 	// IsFromCallback says that the host has started the run on its own request, and the program has neither claimed nor stopped it.
 	IsFromCallback atomic.Bool
+	// IsDisputed says that a voter has another state hash, and that no majority has decided. The loop writes it.
+	IsDisputed atomic.Bool
 	// Quota admits the group's calls. Its owner sets Quota.Host, and the loop its limit.
 	Quota admission.GroupQuota
 

@@ -2,6 +2,7 @@ package termraft_test
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,5 +95,68 @@ func TestSnapshotIsSentAlthoughAHaltedVoterSendsNoHash(t *testing.T) {
 		c.commitThrough(1, databaseGroup)
 		c.waitForError(2, databaseGroup, termraft.ErrHalted)
 		requireNoError(t, c.GetHost(3).RebuildReplica(newTimeout(t, 15*electionTimeout), databaseGroup))
+	})
+}
+
+// expectDispute fails unless host refuses reads and commands of databaseGroup, and says why.
+func (c *fixture) expectDispute(host hostID) {
+	c.t.Helper()
+	const cause = "no state has a majority"
+	group, ctx := c.GetGroup(host, databaseGroup), newTimeout(c.t, recoveryBound)
+	appliedIndex := group.Status().AppliedIndex
+	for _, err := range []error{
+		group.ReadBarrier(ctx), getError(group.ReadBarrierAtAsync(appliedIndex).Wait()), getError(group.Propose(ctx, newPayload(0))),
+	} {
+		expectTrue(c.t, termraft.IsRetryable(err), "host %d has answered with error %v, expected a retryable refusal", host, err)
+		expectMessage(c.t, err, cause)
+	}
+	expectMessage(c.t, group.WaitApplied(ctx, appliedIndex), cause)
+	expectMessage(c.t, group.Status().Err, cause)
+}
+
+func TestReplicasWithoutAMajorityOfHashesRefuseCallsUntilTheirRebuild(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		machines := c.startHashedMachines()
+		machines[2].corruptChecksum()
+		machines[3].corruptChecksum()
+		machines[3].corruptChecksum()
+		c.commitThrough(1, databaseGroup)
+		time.Sleep(40 * electionTimeout)
+		for _, host := range c.GetHostIDs() {
+			c.expectDispute(host)
+		}
+		info, err := c.GetHost(2).Backup(t.Context(), io.Discard, termraft.BackupOptions{Groups: []groupID{databaseGroup}})
+		requireNoError(t, err)
+		expectEqual(t, "Stale", info.Groups[0].Stale, false)
+
+		requireNoError(t, c.GetGroup(2, databaseGroup).TransferLeadership(t.Context(), 1))
+		rebuildErr := make(chan error)
+		go func() { rebuildErr <- c.GetHost(2).RebuildReplica(newTimeout(t, 30*electionTimeout), databaseGroup) }()
+		requireNoError(t, errors.Join(c.GetHost(3).RebuildReplica(newTimeout(t, 30*electionTimeout), databaseGroup), <-rebuildErr))
+		time.Sleep(3 * electionTimeout)
+		for _, host := range c.GetHostIDs() {
+			c.commitThrough(host, databaseGroup)
+			requireNoError(t, c.GetGroup(1, databaseGroup).ReadBarrier(t.Context()))
+			expectEqual(t, "state", machines[host].getState(), machines[1].getState())
+		}
+	})
+}
+
+func TestDisputedReplicaServesAgainOnceAThirdVoterConfirmsIt(t *testing.T) {
+	runCases(t, options{}, map[string]bool{"the objector runs": false, "the objector has crashed": true}, func(t *testing.T, c *fixture, crashesObjector bool) {
+		machines := c.startHashedMachines()
+		c.IsolateHost(3)
+		machines[2].corruptChecksum()
+		c.commitThrough(1, databaseGroup)
+		time.Sleep(25 * electionTimeout)
+		c.expectDispute(1)
+		c.expectDispute(2)
+		if crashesObjector {
+			c.CrashHost(2)
+		}
+		c.HealNetwork()
+		time.Sleep(recoveryBound)
+		c.commitThrough(1, databaseGroup)
+		requireNoError(t, c.GetGroup(1, databaseGroup).Status().Err)
 	})
 }

@@ -40,7 +40,6 @@ func TestBackupHoldsTheLogOfADisputedGroup(t *testing.T) {
 		c.commitThrough(1, databaseGroup)
 		time.Sleep(15 * electionTimeout)
 		c.expectLog("replicas differ", "host=1")
-		c.commitThrough(1, databaseGroup)
 		commitIndex := c.GetGroup(1, databaseGroup).Status().CommitIndex
 		info, err := c.GetHost(1).Backup(t.Context(), &bytes.Buffer{}, termraft.BackupOptions{Groups: []groupID{databaseGroup}})
 		requireNoError(t, err)

@@ -33,9 +33,11 @@ func TestDivergedLeaderSendsNoSnapshotWhileTheOtherVoterIsDown(t *testing.T) {
 		receiver := c.restartHashedHost(3)
 		time.Sleep(30 * electionTimeout)
 		expectEqual(t, "state of host 3", receiver.getState(), machines[2].getState())
-		c.commitThrough(3, databaseGroup)
+		c.expectDispute(3)
 		c.restartHashedHost(2)
 		c.waitForError(1, databaseGroup, termraft.ErrDiverged)
+		time.Sleep(electionTimeout)
+		c.commitThrough(3, databaseGroup)
 	})
 }
 
