@@ -53,6 +53,23 @@ func (m *Machine) loadTag(work *task.LoadDatabase, appliedIndex uint64, stored l
 	return m.setTag(work.Tag)
 }
 
+// readTagID returns the id in the tag that the database has stored, or zero. It halts the machine after an error.
+func (m *Machine) readTagID() (uint64, error) {
+	if m.Tagger == nil || m.commandIndex == 0 {
+		return 0, nil
+	}
+	var start wire.TermStart
+	tag, err := guard.CallForValue(m.Tagger.LoadHistoryTag)
+	if err == nil && tag != "" {
+		start, err = decodeTag(tag)
+	}
+	if err != nil {
+		err = fmt.Errorf("HistoryTagger.LoadHistoryTag: %w", err)
+		m.halt(err)
+	}
+	return start.ID, err
+}
+
 // tagDatabase posts work only if it has found out whether the database is tagged.
 func (m *Machine) tagDatabase(work *task.TagDatabase) {
 	if m.Tagger == nil || m.haltErr != nil || m.commandIndex == 0 {

@@ -61,6 +61,9 @@ func (m *Machine) openView(work *task.SaveSnapshot) (io.WriterTo, error) {
 		if err != nil {
 			return nil, err
 		}
+		if work.Snapshot.DatabaseTagID, err = m.readTagID(); err != nil {
+			return nil, err
+		}
 		if work.Snapshot.IsCheckpoint {
 			header, err := m.selectCheckpoint(work, durableIndex)
 			return bytes.NewReader(header), err

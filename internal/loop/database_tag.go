@@ -27,7 +27,15 @@ func (r *replica) checkLoadedTag(work *task.LoadDatabase) {
 // contradictsTag reports whether the database has applied entries of another copy of the cluster.
 func (r *replica) contradictsTag(work *task.LoadDatabase) bool {
 	return work.Tag.Position.Term != 0 && (r.raft.ContradictsState(work.Tag, work.TaggedIndex) ||
-		work.LoggedStart.ID != 0 && work.LoggedStart != work.Tag)
+		work.LoggedStart.ID != 0 && work.LoggedStart != work.Tag || r.contradictsSnapshotTag(work))
+}
+
+// contradictsSnapshotTag decides for a tag whose term the replica has forgotten. Since the capture of the stored snapshot, the
+// replica's own database has kept its tag, or has stored one of that snapshot's term or a later one.
+func (r *replica) contradictsSnapshotTag(work *task.LoadDatabase) bool {
+	snapshot, term := r.raft.GetSnapshot(), work.Tag.Position.Term
+	isForgotten := term < snapshot.Position.Term && r.raft.GetTermStart(term).ID == 0
+	return isForgotten && work.AppliedIndex >= snapshot.GetCommandIndex() && snapshot.DatabaseTagID != 0 && snapshot.DatabaseTagID != work.Tag.ID
 }
 
 // tagDatabase asks for a durable tag once the replay has reached the database's index, and again after further entries

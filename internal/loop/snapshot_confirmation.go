@@ -164,6 +164,9 @@ func (l *Loop) storeCandidate(r *replica) {
 		c.Snapshot.IsConfirmed = l.isConfirmed(r, c.CheckIndex) && !c.Snapshot.IsCheckpoint
 		c.Snapshot.IsUnconfirmedCopy = r.machine.detector.IsUnconfirmedCopy() && !l.isConfirmed(r, c.CheckIndex)
 	}
+	if !l.environment.IsProtocol6Finalized {
+		c.Snapshot.DatabaseTagID = 0
+	}
 	l.stats.SnapshotsSaved.Add(1)
 	s.candidate = nil
 	s.appendedBytes = c.AppendedBytes

@@ -29,7 +29,7 @@ func (r *Replica) prepareOffer() bool {
 // describeOffer returns the stored snapshot without the provenance that is local to this replica.
 func (r *Replica) describeOffer() wire.Snapshot {
 	snapshot := r.snapshot
-	snapshot.StagedID = 0
+	snapshot.StagedID, snapshot.DatabaseTagID = 0, 0
 	snapshot.Provenance = wire.Provenance{IsConfirmed: r.IsSnapshotConfirmed() && r.environment.IsProtocol6Finalized}
 	return snapshot
 }

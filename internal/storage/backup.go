@@ -78,6 +78,7 @@ func (c *groupCapture) readSnapshot() (err error) {
 		c.inline = c.export.inline
 	}
 	c.Snapshot.Provenance = wire.Provenance{} // every replica of a restored group starts from this state
+	c.Snapshot.DatabaseTagID = 0
 	c.Last = c.Snapshot.Position
 	return nil
 }

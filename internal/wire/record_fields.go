@@ -42,6 +42,7 @@ func (s *Snapshot) visitFields(c *FieldCodec) {
 	c.VisitBool(Required(2), &s.IsUnconfirmedCopy)
 	c.VisitBool(Ignorable(3), &s.FollowsDivergence)
 	VisitUvarint(c, Required(4), &s.StagedID)
+	VisitUvarint(c, Ignorable(5), &s.DatabaseTagID)
 }
 
 func (m *SnapshotOffer) visitFields(c *FieldCodec) {

@@ -115,6 +115,9 @@ type Snapshot struct {
 	StagedID uint64
 	// TrailingCount is the number of entries up to Position that are known to follow the last applied command.
 	TrailingCount uint64
+	// DatabaseTagID, if not zero, is the TermStart.ID in the history tag that this host's database had at the capture. It is
+	// local to one host.
+	DatabaseTagID uint64
 	Provenance
 }
 

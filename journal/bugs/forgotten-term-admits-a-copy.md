@@ -1,4 +1,4 @@
-# The database of a copy was resumed after many terms without a command (open)
+# The database of a copy was resumed after many terms without a command
 
 Found by a model that checked why [history tags](database-of-a-copy-resumed.md) were said to leave cases open: an image that ran without
 `adopt`, and a second move. In both, the label is acceptable, so only the tag decides.
@@ -9,8 +9,15 @@ image's database, the original serves the image's write, and lacks its own. It t
 **Cause.** A replica remembers the starts of its last eight terms, and that of its last command. A tag whose term it had forgotten
 contradicted nothing, and was accepted.
 
-**Two attempts, both undone.** Each made hosts refuse their own databases, and stalled healthy groups. That needs no operator's mistake, unlike
-this bug, so it is worse. Models showed both on real processes, after the attempts had passed their tests. Tags are again stored and compared as in 0.5.0.
+**Fix.** When a replica captures a snapshot, it asks its database for the stored tag, and records that tag's id in the snapshot's record. From then on its
+own database has that tag, or one of the snapshot's term or a later one. So a tag of an earlier term that the replica has forgotten must be the recorded one.
+Nothing is inferred from the starts, no tag changes, and the field is never sent, so a mistake could not spread.
+
+**Cost.** One call of `LoadHistoryTag` and 13 bytes for each snapshot of a database. The field is ignorable, and needs the finalization of 0.5.0.
+With tags added to its databases for one run, the simulator passed 500 seeds. In all 48 loads with a tag before the snapshot's term, that was the recorded one.
+
+**Two earlier attempts, both undone.** Each made hosts refuse their own databases, and stalled healthy groups. That needs no operator's mistake, unlike
+this bug, so it is worse. Models showed both on real processes, after the attempts had passed their tests.
 
 | Attempt | Result |
 |---|---|
@@ -24,10 +31,11 @@ this bug, so it is worse. Models showed both on real processes, after the attemp
 The [starts that reveal a rollback's conflict](snapshot-overwrites-a-conflict.md) came with the second attempt, and stay. They are copied from a log that
 contains the snapshot, and never become the tag of another term.
 
-**Also open.** An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a
-tag too. Finalizing, which the next upgrade requires, ends that.
+**What remains.** An untagged database in a cluster that has not finalized its upgrade to 0.5.0. A rollback to 0.4.0 leaves the host's own database without a
+tag too. Finalizing, which the next upgrade requires, ends that. A forgotten tag is also accepted beside a snapshot that records none: one that release 0.5.0
+wrote, one from a peer or a backup, or one of a database that has applied no command since 0.4.0. The replica's next snapshot ends the first two.
 
-**Tests.** Against false refusals: `TestRestoredDatabaseIsResumedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms`,
+**Tests.** `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`,
+`TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`, `TestHostThatWasRestoredFromAPeerRefusesAnotherForgottenTag`.
+Against false refusals: `TestRestoredDatabaseIsResumedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms`,
 `TestGapInTheTermStartsDoesNotContradictTheLastCommand`, `TestDatabasesFromAHostWhoseReplayASnapshotEndedAreResumed`.
-Expected to fail: `TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand`, `TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms`,
-`TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand`, `TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`.

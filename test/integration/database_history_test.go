@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
@@ -115,16 +114,14 @@ func TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand(t *testing.T) {
 		"the last command has the same index":   {"second", "third"},
 		"no command follows the copy":           nil,
 	}, func(t *testing.T, commands []string) {
-		knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
-			runDeployment(t, 1, nil, func(c *directoryCluster) {
-				_, own, foreign := c.runDrillOnAnImage(1)
-				c.runTagged(own, commands...)
-				c.runIdleTerms(own, forgottenTermCount)
-				c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
-				c.runTagged(own, "last")
-				expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
-				expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
-			})
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			_, own, foreign := c.runDrillOnAnImage(1)
+			c.runTagged(own, commands...)
+			c.runIdleTerms(own, forgottenTermCount)
+			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+			c.runTagged(own, "last")
+			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
+			expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
 		})
 	})
 }
@@ -144,19 +141,17 @@ func (c *directoryCluster) restoreDatabase(database *commandDatabase) []*command
 }
 
 func TestRestoredDatabaseOfACopyWithTheSameIndexIsRefusedAfterManyTerms(t *testing.T) {
-	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
-		runDeployment(t, 1, nil, func(c *directoryCluster) {
-			drill, own, foreign := c.runDrillOnAnImage(0)
-			foreign = drill.restoreDatabase(foreign[0])
-			c.runTagged(own, "second")
-			own = c.restoreDatabase(own[0])
-			c.runIdleTerms(own, forgottenTermCount)
-			expectEqual(t, "applied index of the copy", foreign[0].appliedIndex.Load(), own[0].appliedIndex.Load())
-			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
-			c.runTagged(own, "third")
-			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), "[first second third]")
-			expectEqual(t, "restore count", own[0].restoreCount.Load(), 1)
-		})
+	runDeployment(t, 1, nil, func(c *directoryCluster) {
+		drill, own, foreign := c.runDrillOnAnImage(0)
+		foreign = drill.restoreDatabase(foreign[0])
+		c.runTagged(own, "second")
+		own = c.restoreDatabase(own[0])
+		c.runIdleTerms(own, forgottenTermCount)
+		expectEqual(t, "applied index of the copy", foreign[0].appliedIndex.Load(), own[0].appliedIndex.Load())
+		c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
+		c.runTagged(own, "third")
+		expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), "[first second third]")
+		expectEqual(t, "restore count", own[0].restoreCount.Load(), 1)
 	})
 }
 
@@ -183,13 +178,15 @@ func TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms(t *testing.T) {
 	})
 }
 
-func TestDatabaseThatWasRestoredFromAPeerHasTheTagOfItsLastCommand(t *testing.T) {
-	knownissue.ExpectFailure(t, "the restored database has tag", func(t *testing.T) {
-		runDeployment(t, 3, nil, func(c *directoryCluster) {
-			databases := c.restoreDatabaseFromAPeer()
-			actual, expected := databases[2].storedTag, databases[0].storedTag
-			expectTrue(c.T, actual == expected, "the restored database has tag %q, expected %q", actual, expected)
-		})
+func TestHostThatWasRestoredFromAPeerRefusesAnotherForgottenTag(t *testing.T) {
+	runDeployment(t, 3, nil, func(c *directoryCluster) {
+		databases := c.restoreDatabaseFromAPeer()
+		foreign := databases[2].cloneDatabase()
+		foreign.storedTag = foreign.storedTag[:len(foreign.storedTag)-2] + "\xff\x01" // another id for the same term
+		expectTrue(c.T, foreign.storedTag != databases[2].storedTag, "the tag %q has not changed", foreign.storedTag)
+		databases[2] = foreign
+		c.runTagged(databases)
+		expectEqual(c.T, "restore count", foreign.restoreCount.Load(), 1)
 	})
 }
 
@@ -210,15 +207,13 @@ func TestRecoveredHostRefusesTheDatabaseOfACopyWithTheSameLabel(t *testing.T) {
 // A Restore stores the tag of its snapshot's term, which can begin after the last command. See
 // journal/bugs/forgotten-term-admits-a-copy.md.
 func TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms(t *testing.T) {
-	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
-		runDeployment(t, 1, nil, func(c *directoryCluster) {
-			drill, own, foreign := c.runDrillOnAnImage(0)
-			drill.runIdleTerms(foreign, 1)
-			foreign[0].storeTag()
-			c.runTagged(own, "second")
-			c.runIdleTerms(own, forgottenTermCount)
-			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
-		})
+	runDeployment(t, 1, nil, func(c *directoryCluster) {
+		drill, own, foreign := c.runDrillOnAnImage(0)
+		drill.runIdleTerms(foreign, 1)
+		foreign[0].storeTag()
+		c.runTagged(own, "second")
+		c.runIdleTerms(own, forgottenTermCount)
+		c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
 	})
 }
 
