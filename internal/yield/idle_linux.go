@@ -19,8 +19,8 @@ var getEvent = sync.OnceValues(func() (syscall.RawConn, error) {
 })
 
 // waitForIdleProcessor signals an event, and waits for the runtime's poller to report it. The runtime polls when a processor has
-// nothing to run, and otherwise every 10 ms. runtime.Gosched would resume before the sockets are polled. Concurrent callers
-// wait in turn, for the descriptor's read lock.
+// nothing to run, and otherwise every 10 ms. runtime.Gosched would resume before the sockets are polled. runInTurn
+// serializes its callers.
 func waitForIdleProcessor() {
 	event, err := getEvent()
 	if err == nil {

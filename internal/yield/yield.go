@@ -6,6 +6,7 @@ package yield
 
 import (
 	"io"
+	"sync"
 	"time"
 )
 
@@ -13,23 +14,45 @@ import (
 // bound amortizes the wait's system calls, and the upper one is the runtime's time slice.
 const minSlice, maxSlice = 200 * time.Microsecond, 10 * time.Millisecond
 
+// maxQueueTime is the wait that earns maxSlice.
+const maxQueueTime = 2 * maxSlice
+
 // Pacer divides the work of one goroutine into slices. The zero value is ready for use.
-type Pacer struct{ sliceEnd time.Time }
+type Pacer struct {
+	stepStartedAt time.Time
+	remainingTime time.Duration
+}
 
 // YieldIfDue must be called between steps of well under a millisecond. Once the slice has ended, it waits until a processor has
 // run out of other work. The first call only begins a slice, so short work never waits.
-func (p *Pacer) YieldIfDue() { p.runIfDue(waitForIdleProcessor) }
+func (p *Pacer) YieldIfDue() { p.runIfDue(func() { runInTurn(time.Now(), waitForIdleProcessor) }) }
 
 func (p *Pacer) runIfDue(wait func()) {
-	startedAt := time.Now()
-	if startedAt.Before(p.sliceEnd) {
+	now := time.Now()
+	if p.stepStartedAt.IsZero() {
+		p.stepStartedAt, p.remainingTime = now, minSlice
+	}
+	// A longer step was blocked, such as by the wait of another Pacer of the same stream, and that time is no work.
+	p.remainingTime -= min(now.Sub(p.stepStartedAt), minSlice)
+	if p.stepStartedAt = now; p.remainingTime > 0 {
 		return
 	}
-	if !p.sliceEnd.IsZero() {
+	wait()
+	p.stepStartedAt = time.Now()
+	p.remainingTime = min(max(p.stepStartedAt.Sub(now)/2, minSlice), maxSlice)
+}
+
+// turnMutex is no channel, because goroutines of different testing/synctest bubbles share it.
+var turnMutex sync.Mutex
+
+// runInTurn serializes the calls of wait, so that an idle processor resumes one slice at a time. It skips wait after
+// maxQueueTime since queuedAt. Otherwise all pacers of a saturated process would share one slice for each pass of the run queue.
+func runInTurn(queuedAt time.Time, wait func()) {
+	turnMutex.Lock()
+	defer turnMutex.Unlock()
+	if time.Since(queuedAt) < maxQueueTime {
 		wait()
 	}
-	now := time.Now()
-	p.sliceEnd = now.Add(min(max(now.Sub(startedAt)/2, minSlice), maxSlice))
 }
 
 type pacedWriter struct {

@@ -21,8 +21,13 @@ func TestSliceFollowsThePreviousWait(t *testing.T) {
 			waitCount := 0
 			requireWaitCount := func(workTime time.Duration, expected int) {
 				t.Helper()
-				time.Sleep(workTime)
-				if pacer.runIfDue(func() { waitCount++; time.Sleep(waitTime) }); waitCount != expected {
+				for isDone := false; !isDone; isDone = workTime == 0 {
+					stepTime := min(workTime, minSlice)
+					time.Sleep(stepTime)
+					workTime -= stepTime
+					pacer.runIfDue(func() { waitCount++; time.Sleep(waitTime) })
+				}
+				if waitCount != expected {
 					t.Fatalf("with waits of %v, waitCount is %d, expected %d", waitTime, waitCount, expected)
 				}
 			}
@@ -32,6 +37,35 @@ func TestSliceFollowsThePreviousWait(t *testing.T) {
 			requireWaitCount(1, 2)
 		})
 	}
+}
+
+// A staged restore passes one pacer at its input and another at its file.
+func TestWaitOfOnePacerDoesNotEndTheSliceOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount, stepTime, waitTime = 10_000, 10 * time.Microsecond, 50 * time.Millisecond
+		var pacers [2]Pacer
+		waitCount := 0
+		for range stepCount {
+			time.Sleep(stepTime)
+			for i := range pacers {
+				pacers[i].runIfDue(func() { waitCount++; time.Sleep(waitTime) })
+			}
+		}
+		if maxCount := len(pacers) * int(stepCount*stepTime/maxSlice+1); waitCount == 0 || waitCount > maxCount {
+			t.Errorf("waitCount is %d, expected 1 to %d", waitCount, maxCount)
+		}
+	})
+}
+
+func TestWaitIsSkippedAfterMaxQueueTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for queueTime, isExpected := range map[time.Duration]bool{0: true, maxQueueTime - 1: true, maxQueueTime: false} {
+			hasWaited := false
+			if runInTurn(time.Now().Add(-queueTime), func() { hasWaited = true }); hasWaited != isExpected {
+				t.Errorf("after a queueTime of %v, hasWaited is %t", queueTime, hasWaited)
+			}
+		}
+	})
 }
 
 // A lost wake-up or a starved waiter makes this test hang.
