@@ -78,11 +78,11 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 	if err != nil {
 		return err
 	}
-	defer watcher.Close()
+	defer func() { go watcher.Close() }() // it waits for a listing, which may be why the response must end
 	heartbeats := time.NewTicker(s.server.electionTimeout / httpHeartbeatsPerTimeout)
 	defer heartbeats.Stop()
-	for {
-		encoder := eventEncoder{output: s}
+	for advancedAt := time.Now(); ; {
+		encoder, hasEvents := eventEncoder{output: s}, false
 		select {
 		case <-ctx.Done():
 			return termraft.ErrClosed
@@ -92,6 +92,7 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 			for i := range events {
 				encoder.encodeEvent(&events[i])
 			}
+			hasEvents = len(events) > 0
 		case <-heartbeats.C:
 			if err = s.checkDecommission(); err == nil && !watcher.HasUnreadState() {
 				if err = s.server.sharedBarriers.checkFreshness(ctx, s.group, s.server.electionTimeout); watcher.HasUnreadState() {
@@ -100,6 +101,8 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 			}
 			if encoder.text = []byte(":\n\n"); watcher.GetCursor() != (termraft.Cursor{}) {
 				encoder.text = fmt.Appendf(nil, "id: %v\n\n", watcher.GetCursor())
+			} else if time.Since(advancedAt) > stateTimeout {
+				err = errStateStalled
 			}
 		}
 		if err == nil {
@@ -107,6 +110,9 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 		}
 		if err != nil {
 			return err
+		}
+		if hasEvents {
+			advancedAt = time.Now()
 		}
 	}
 }

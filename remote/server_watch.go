@@ -31,6 +31,7 @@ type serverWatch struct {
 	endErr               error
 	staleErr             error         // ends the watch unless it is in its state, which is valid however stale the replica is
 	creditedAt           time.Duration // since the server's start
+	advancedAt           time.Duration // when the state last had a part to send, or had to wait for credit
 	isSynced             bool
 
 	// Only the sender uses these.
@@ -70,6 +71,7 @@ func (c *serverConnection) startWatch(call *serverCall) error {
 		connection: c, id: call.id, group: call.group, request: request, leader: call.result.Leader,
 		credit: watchWindowBytes, creditedAt: c.server.getUptime(), isSynced: request.cursor != termraft.Cursor{},
 	}
+	w.advancedAt = w.creditedAt
 	if watches.byID == nil {
 		watches.byID = map[uint64]*serverWatch{}
 	}
@@ -281,6 +283,9 @@ func (w *serverWatch) encodeEvents(maxBytes int, buffers *watchBuffers) (payload
 	buffers.events, buffers.payload = events, payload
 	w.connection.mutex.Lock()
 	defer w.connection.mutex.Unlock()
+	if size > 0 && !w.isSynced {
+		w.advancedAt = w.connection.server.getUptime()
+	}
 	w.credit, w.isSynced = w.credit-size, w.request.cursor != termraft.Cursor{}
 	return payload, err
 }

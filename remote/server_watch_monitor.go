@@ -28,11 +28,15 @@ const (
 	slowCheckDecay                  = 0.98
 	// progressInterval is the longest time between two reports of a watch's cursor, which keep it within the events that hosts retain.
 	progressInterval = 2 * timing.ET
+	// stateTimeout is the longest wait of a watch for the next part of its state. A listing that is merely slow begins again
+	// elsewhere after that, so it is long.
+	stateTimeout = 2 * time.Minute
 )
 
 var (
 	errReplicaStale = fmt.Errorf("%w: the replica is cut off from its group, or behind it", termraft.ErrTimeout)
 	errStateUnread  = fmt.Errorf("%w: the client has not read the state of its watch for %v", termraft.ErrTimeout, chunkTimeout)
+	errStateStalled = fmt.Errorf("%w: the replica has listed no part of the watch's state for %v", termraft.ErrTimeout, stateTimeout)
 )
 
 // watchMonitor does the periodic work for the watches of one connectionSet. It has no timer while there is none.
@@ -238,6 +242,10 @@ func (c *serverConnection) checkWatches(now, progressInterval time.Duration) {
 				c.queueWatch(w)
 			} else if w.credit <= 0 && !w.isSynced && now-w.creditedAt > chunkTimeout {
 				c.endWatch(w, errStateUnread)
+			} else if w.credit <= 0 {
+				w.advancedAt = now
+			} else if now-w.advancedAt > stateTimeout {
+				c.endWatch(w, errStateStalled)
 			}
 		}
 	}

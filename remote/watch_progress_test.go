@@ -260,3 +260,34 @@ func TestSlowWatchersDoNotDelayTheStateOfAFastOne(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestWatchLeavesAReplicaWhoseListingNeverReturns(t *testing.T) {
+	for name, checkWatch := range map[string]func(*testing.T, *servedCluster[observedLister]){
+		"remote": func(t *testing.T, c *servedCluster[observedLister]) {
+			require.NoError(t, waitForSynced(t, c.newClient(ClientConfig{}, 1), 2*stateTimeout))
+		},
+		"HTTP": func(t *testing.T, c *servedCluster[observedLister]) {
+			startedAt := time.Now()
+			_, body := c.startHTTPServers().openResponse(1, "GET 1/events?prefix=", "")
+			for lines := bufio.NewScanner(body); lines.Scan(); {
+				if time.Since(startedAt) > 2*stateTimeout {
+					t.Fatalf("the response is open after %v without a state", time.Since(startedAt))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var listingCount atomic.Int64
+				blockFirstListing := func() {
+					if listingCount.Add(1) == 1 {
+						<-t.Context().Done()
+					}
+				}
+				checkWatch(t, startServedCluster(t, termrafttest.Config[observedLister]{
+					NewStateMachine: func() observedLister { return observedLister{watchcheck.NewMachine(), blockFirstListing} },
+				}))
+			})
+		})
+	}
+}

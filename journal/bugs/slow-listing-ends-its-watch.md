@@ -11,6 +11,7 @@
 - **The same mistake:** A slow `StateIterator.ReadNext` ran on the connection's only sender, which stopped its heartbeats, and so ended all its watches.
   The first chunk also delayed the group's other listings. Chunks are now read on their own goroutine, and the sender does not wait for a `Close`.
   A watch that waits for a chunk does leave a stale replica, because a stalled disk causes both.
-- **Cost:** A goroutine for each chunk of 64 KiB. A `ListState` that never returns keeps its own watch waiting.
+- **Cost:** A goroutine for each chunk of 64 KiB. With the first version, a `ListState` that never returned kept its own watch waiting for ever, and so did a
+  blocked `ReadNext` on a current replica. A host now ends a watch whose state has had no part to send for two minutes. 0.5.0 left such a replica within seconds, if it had writes.
 - **Tests:** `TestSlowListingDoesNotEndItsOwnWatch`, `TestWatchFinishesItsStateOnAReplicaThatIsCutOff`,
-  `TestSlowIteratorDelaysNoOtherWatchOfItsConnection`, `TestWatchLeavesAStaleReplicaWhoseIteratorIsBlocked`.
+  `TestSlowIteratorDelaysNoOtherWatchOfItsConnection`, `TestWatchLeavesAStaleReplicaWhoseIteratorIsBlocked`, `TestWatchLeavesAReplicaWhoseListingNeverReturns`.
