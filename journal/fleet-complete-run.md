@@ -64,3 +64,8 @@ the busiest groups, on machines that also run their tunnel, are the likely cause
 
 Nine two-core hosts were overloaded by the cell's requests in three runs. Their heaps kept 58 to 73 MB, so all three runs failed the
 new limit. What holds that memory is not traced. 0.4.0 passed its limit of 64 MiB in its three runs.
+
+## The run for 0.6.0
+
+The question is the second one above, for a library whose commit rule, admission, leadership and control traffic have changed since the run on 500 machines.
+The rehearsal ran 25 machines as processes on one, with a kill and a pause from outside and the deferred check. It passed, and all 57,425 writes committed.
