@@ -121,7 +121,7 @@ Five hosts at 60,000 writes a second, in runs of 8 to 20 s: one at 74e2e426, and
 | A slow disk | 6.7; 23 | 5.6; 25. 5.7; 14 | |
 | A stalled disk | 25; 66 | 16; 49. 15; 37 | |
 | A power loss of all hosts: the recovery | 515 | 428. 426 | |
-| `lossy-and-flapping` | 12; 196 | 14; 143. 11; 113 | `Unknown` calls rose from 249 to 611 and 635. The cause was not traced |
+| `lossy-and-flapping` | 12; 196 | 14; 143. 11; 113 | `Unknown` calls rose from 249 to 611 and 635. That is noise: four alternating runs later had 221 to 1,127 with 0.5.0, and 316 to 1,216 |
 | `two-lossy-hosts` | 12; 187 | 16; 209. 9.7; 170 | `NotLeader` calls rose from 449 to 989 and 1,016 |
 | `broken-link-embedded` | 5.8; 99 | 4.9; 94. 5.3; 95 | |
 | `short-pauses` | 5.1; 88 | 5.1; 98. 4.9; 88 | |

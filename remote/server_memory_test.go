@@ -184,3 +184,15 @@ func TestSlowAndIdleClientsStayConnected(t *testing.T) {
 		}
 	})
 }
+
+func TestGoexitInAQueryClosesOnlyItsConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startPipeServer(t, func([]byte) (Value, error) {
+			runtime.Goexit()
+			return Value{}, nil
+		})
+		s.sendReads(t, 1, nil)
+		s.expectClosed(t)
+		require.NoError(t, s.Shutdown(t.Context()))
+	})
+}

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -188,9 +189,8 @@ func (c *serverConnection) runQuery(queries *callQueue) {
 		query.result.Outcome, query.err = termraft.NotLeader, errAbandoned
 	}
 	c.startOutputTask()
-	c.mutex.Unlock()
-	result := queryResult{query: query, reply: c.server.buildReply(query)}
-	c.mutex.Lock()
+	result := queryResult{query: query}
+	c.callServiceUnlocked(func() { result.reply = c.server.buildReply(query) })
 	o.runningQueryCount--
 	if isRepeated {
 		o.repeatingCount--
@@ -244,17 +244,34 @@ func (c *serverConnection) writeReplies() {
 	o.batch, o.isWriting = nil, true
 	c.addHeldValues()
 	c.startOutputTask()
-	c.mutex.Unlock()
-	if err := c.writeReplyBatch(batch); err != nil {
-		c.closeWithError(err)
-	} else if max(cap(batch.calls), cap(batch.replies)) <= maxPooledReplies {
-		clear(batch.calls)
-		clear(batch.replies)
-		*batch = replyBatch{calls: batch.calls[:0], replies: batch.replies[:0], buffer: batch.buffer}
-		replyBatchPool.Put(batch)
-	}
-	c.mutex.Lock()
+	c.callServiceUnlocked(func() {
+		if err := c.writeReplyBatch(batch); err != nil {
+			c.closeWithError(err)
+		} else if max(cap(batch.calls), cap(batch.replies)) <= maxPooledReplies {
+			clear(batch.calls)
+			clear(batch.replies)
+			*batch = replyBatch{calls: batch.calls[:0], replies: batch.replies[:0], buffer: batch.buffer}
+			replyBatchPool.Put(batch)
+		}
+	})
 	o.isWriting = false
+}
+
+var errGoexit = errors.New("the service has called runtime.Goexit for one of its requests")
+
+// callServiceUnlocked releases c.mutex during run, which calls the service's code. If that ends the goroutine, as testing.T.Fatal
+// does, a reply is missing, so c is closed.
+func (c *serverConnection) callServiceUnlocked(run func()) {
+	hasReturned := false
+	c.mutex.Unlock()
+	defer func() {
+		if !hasReturned {
+			c.closeWithError(errGoexit)
+		}
+		c.mutex.Lock()
+	}()
+	run()
+	hasReturned = true
 }
 
 func (c *serverConnection) writeReplyBatch(batch *replyBatch) (err error) {

@@ -66,10 +66,15 @@ func (p *workerPool) runTasks() {
 		task := p.tasks.GetItems()[0]
 		p.tasks.Drop(1)
 		p.unlockAndStartSpare()
-		task()
-		p.users.Done()
+		p.runTask(task)
 	}
 	p.mutex.Unlock()
+}
+
+// runTask counts task as ended also if it calls runtime.Goexit.
+func (p *workerPool) runTask(task func()) {
+	defer p.users.Done()
+	task()
 }
 
 // waitForUsers ends the idle goroutines once no user is left.
