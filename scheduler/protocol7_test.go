@@ -399,3 +399,18 @@ func TestFinishWithoutAnAttemptEndsNoLaterTaskWithTheSameID(t *testing.T) {
 		r.expectCode(AppendFinishTask(nil, "t", "w"), CodeTaskNotAssigned)
 	})
 }
+
+// A renewal has no lease clock, so a late copy equals a new one.
+func TestLateRenewalDoesNotPostponeAnExpiry(t *testing.T) {
+	knownissue.ExpectFailure(t, "the worker is not due to expire", func(t *testing.T) {
+		r := newProtocol7Replica(t)
+		renewal := AppendRenewLease(nil, "w", nil)
+		r.expectCode(AppendRegisterWorker(nil, "w", 1), CodeOK)
+		r.expectCode(renewal, CodeOK)
+		r.advanceClock(ticksPerLease + 1)
+		r.applyCommand(renewal)
+		if command, _ := DecodeCommand(r.planExpiry()); command.Kind != ExpireWorkers {
+			t.Error("the worker is not due to expire a lease after its last renewal")
+		}
+	})
+}

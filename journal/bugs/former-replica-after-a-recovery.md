@@ -20,3 +20,5 @@ removed replica asks the leader, and is deleted if that position covers its log.
 
 A replica with later entries is kept, and its status names the next command. So is one that has missed its removal: it cannot be told from
 that of a lost host, which keeps its data.
+
+`TestFormerMemberThatMissedItsRemovalRejoinsARecoveredGroup` is expected to fail.

@@ -38,3 +38,21 @@ func runRecoveryBesideReplacementDisks(t *testing.T, recoverGroup func(c *direct
 		c.waitForCommands(1, 1, "first")
 	})
 }
+
+// See journal/bugs/former-replica-after-a-recovery.md.
+func TestFormerMemberThatMissedItsRemovalRejoinsARecoveredGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "different group with this id", func(t *testing.T) {
+		runManagedDeployment(t, 6, func(c *directoryCluster) {
+			c.stopHosts(4)
+			c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 4))
+			c.stopHosts(5, 6)
+			c.expectRecovery(5, nil, []hostID{6}, 1, 0)
+			c.startHosts(4, 5)
+			c.waitForVoters(5)
+			c.checkError(c.getGroup(5, 1).RemoveMember(c.Context(), 6))
+			c.checkError(c.getGroup(5, 1).AddMember(c.Context(), 4))
+			time.Sleep(4 * recoveryBound)
+			c.checkError(c.hosts[4].WaitReady(c.newContext()))
+		})
+	})
+}

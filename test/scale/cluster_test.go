@@ -64,6 +64,8 @@ type cluster struct {
 	deadHostTimeout time.Duration
 	// hasSparsePeers restricts the Peers of a host to its initial voters and one of the first hosts.
 	hasSparsePeers bool
+	// hasOnePeer restricts those of all but the first hosts to host 1.
+	hasOnePeer bool
 	// hasSlowLinks delays each write to a connection, and limits the rate of the slow hosts.
 	hasSlowLinks bool
 	// writeTime is that of the slow hosts. The first dial between two hosts takes up to firstContactDelay.
@@ -120,6 +122,9 @@ func (c *cluster) runOnNodes(nodes []*node, run func(context.Context, *node) err
 }
 
 func (c *cluster) getPeers(n *node) map[termraft.HostID]string {
+	if c.hasOnePeer && !n.isSlow() {
+		return map[termraft.HostID]string{1: c.peers[1]}
+	}
 	if !c.hasSparsePeers {
 		return c.peers
 	}

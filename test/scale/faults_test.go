@@ -1,6 +1,7 @@
 package scale_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -51,6 +52,13 @@ func TestHostsThatKnowFewPeersFormTheirGroupsAndKeepThem(t *testing.T) {
 				t.Fatalf("host %d runs %d groups, expected the 4 with which it began", n.id, count)
 			}
 		}
+	})
+}
+
+func TestHostsThatKnowOneAddressFormTheirGroups(t *testing.T) {
+	runCluster(t, cmp.Or(*largeHostCount, 100), func(_ *testing.T, c *cluster) {
+		c.hasSparsePeers, c.hasOnePeer, c.hasSlowLinks = true, true, true
+		c.measurePhase(initPhase)
 	})
 }
 
