@@ -9,7 +9,7 @@
 - **Fix:** Each commit ends the backoff of the group's oldest refused proposal, which so goes out before the next new one. The retry budget pays for it.
   Proposals of over 64 KiB keep their backoff, because repeating them would fill the link.
 - **Cost:** A check of an empty queue for each commit.
-- **Test:** `TestBacklogOfAPauseDrainsThroughRefusals`.
+- **Test:** `TestBacklogOfAPauseDrainsThroughRefusals`. [The next run on machines](../cell-fourth-run.md) was too disturbed to confirm the fix, and showed a second cause.
 
 In virtual time, with 9,000 proposals a second and a window of 4,096, a mock host holds a limited number of proposals for 35 ms each, and pauses for 1 s.
 

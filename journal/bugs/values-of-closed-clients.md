@@ -8,6 +8,8 @@
   are not replicated, so a local limit cannot make replicas diverge. The first call always gets its value. Smaller values stay in their
   records, so they take no lock that groups share.
 - **Tests:** `TestReplicaReleasesTheValuesOfClosedClients`, `TestOldestValuesAreEvictedAtTheByteLimit`.
+- **Open:** The sessions' own records stay until their eviction, up to 3.5 MiB a group. After [an overload](../cell-fourth-run.md#the-heap) they are most of what
+  an idle host keeps. `TestClosedClientFreesItsSession` is expected to fail.
 - **Considered, and not built:**
   - Refusing new values at the limit would let closed clients occupy it permanently.
   - Evicting sessions by bytes or by age would make old and new hosts diverge.
