@@ -29,6 +29,8 @@ type commitPeriod struct {
 type commitQueue struct {
 	period         commitPeriod
 	bytesPerSecond float64
+	// logBytesPerSecond is the mean growth of the host's log, which has the proposals of all origins.
+	logBytesPerSecond float64
 	// latency is the mean of the last period with commits, which ended at sampledAt, and meanLatency that of a burst's duration.
 	latency, meanLatency, sampledAt time.Duration
 	// isLate says that most bytes of that period exceeded lateLatency, which is ET/8 above the target.
@@ -109,7 +111,9 @@ func (q *commitQueue) measureLatency(now, electionTimeout time.Duration) {
 	q.latency, q.sampledAt = time.Duration(p.latencySum/float64(p.sampledBytes)), now
 	q.meanLatency += time.Duration(float64(q.latency-q.meanLatency) * weight)
 
-	isUnqueued := q.unqueued.update(now, p.peakBytes <= minIntakeBytes && q.meanLatency > q.lateLatency, electionTimeout)
+	// If a host took the queue of others for its links' latency, it would aim for a longer one, and they would follow in turn.
+	hasFewBytes := p.peakBytes <= minIntakeBytes && q.logBytesPerSecond*q.meanLatency.Seconds() <= maxOriginCount*minIntakeBytes
+	isUnqueued := q.unqueued.update(now, hasFewBytes && q.meanLatency > q.lateLatency, electionTimeout)
 	// The estimate has two writes. A forwarded entry can just miss one on the leader, and the next on a follower.
 	baseLatency := time.Duration(p.baseLatencySum/float64(p.sampledBytes)) * 4 / 3
 	if !q.isLimited || isUnqueued || baseLatency < q.baseLatency { // under the limit, a rise may be that of the queue

@@ -115,3 +115,11 @@ func TestLeaderlessGroupIsExemptOnlyFromTheCommitLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueOfOtherOriginsDoesNotCountAsTheLatencyOfTheLinks(t *testing.T) {
+	h, c := newCommittingHost(), newQueuedCompletion(400*time.Millisecond)
+	h.queue.logBytesPerSecond, c.Usage.HostBytes = 60<<20, 1000
+	if limit := h.runFor(3*time.Second, c); limit == 0 || h.queue.target.latency > time.Second/8 {
+		t.Errorf("the limit is %d and the target %v, expected a limit for a target of ET/8", limit, h.queue.target.latency)
+	}
+}

@@ -22,9 +22,9 @@ const (
 // it further. The zero value is ready for use.
 type Intake struct {
 	periodStart time.Duration
-	// takenBytes is HostLoad.takenBytes at periodStart, and bytesPerSecond the mean rate of the dispatches.
-	takenBytes     int
-	bytesPerSecond float64
+	// takenBytes and logBytes are those of HostLoad at periodStart, and bytesPerSecond the mean rate of the dispatches.
+	takenBytes, logBytes int
+	bytesPerSecond       float64
 	// flightSeconds is the time from dispatch to Apply without the overload. The measured one includes the waits for CPU
 	// time, so a limit that followed it would admit ever more callers, and keep those waits long.
 	flightSeconds        float64
@@ -47,8 +47,10 @@ func (i *Intake) Update(now, electionTimeout time.Duration, quota *HostQuota, lo
 	}
 	burstDuration := electionTimeout / burstDurationDivisor
 	rate := float64(load.takenBytes-i.takenBytes) / elapsed.Seconds()
-	i.bytesPerSecond += (rate - i.bytesPerSecond) * min(float64(elapsed)/float64(burstDuration), 1)
-	i.periodStart, i.takenBytes = now, load.takenBytes
+	weight := min(float64(elapsed)/float64(burstDuration), 1)
+	i.bytesPerSecond += (rate - i.bytesPerSecond) * weight
+	load.commits.logBytesPerSecond += (float64(load.LogBytes-i.logBytes)/elapsed.Seconds() - load.commits.logBytesPerSecond) * weight
+	i.periodStart, i.takenBytes, i.logBytes = now, load.takenBytes, load.LogBytes
 	allowedBytes := max(int(i.bytesPerSecond*(electionTimeout/queueingDelayDivisor).Seconds()), minIntakeBytes)
 
 	if now >= i.overloadedUntil || !isSaturated {
