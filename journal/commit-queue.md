@@ -50,4 +50,4 @@ Floods of one group, a slow disk on one host, and blocked callers at three times
 - A latency that neither a round trip nor a sync explains, such as that of a near voter which lags, refuses calls for some seconds, until it has lasted with few bytes in flight.
 - The onset is not covered. At 5.5 times 60 MiB/s the hosts admitted 4 s of work, and most calls failed meanwhile. A trigger on the age of the
   host's own write would be earlier, but cannot tell a stall from a flood. It was not built. [The host's window](host-window.md) has since covered it.
-- A host that was restarted during that flood did not catch up before its end. A tenth to a fifth of the small calls failed meanwhile; the cause was not traced.
+- A host that was restarted during that flood did not catch up before its end. A tenth to a fifth of the small calls failed meanwhile; [that is still open](bugs/restarted-host-stays-behind.md).

@@ -36,6 +36,13 @@ Five one-core hosts with emulated disks, one run each. No call ended as `Unknown
 | 3,000 groups, 64 KiB at 5.2 times 60 MiB/s | 784, 843 | 882, 220 |
 | 300 groups, 1 MiB at 5 times 125 MiB/s | 93, 98 | 524, 220 |
 
+With 128 bytes, 300 groups and hosts that are short of CPU time, in alternating runs on a busy machine, in thousands of commits a second:
+
+| Load | Before | After |
+|---|---|---|
+| 1,000,000 `ProposeAsync` a second | 349, 379, 311 | 537, 489, 429 |
+| 450,000 blocking calls a second | 166, 235, 219 | 161, 167, 221 |
+
 ## Cost
 
 - An attempt has 16 more bytes. Each dispatch and each commit makes a few more additions and comparisons.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/diskfault"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/volume"
 )
@@ -286,4 +287,26 @@ func TestGroupWithADistantMajorityRefusesNoModerateLoad(t *testing.T) {
 			l.stop()
 			stream.expectCommits(t, "distant group's", 5, 98)
 		})
+}
+
+// See journal/bugs/restarted-host-stays-behind.md. With a quarter of the disks' bandwidth, host 3 would serve again within 10 s.
+func TestHostThatRestartsDuringAFloodCatchesUp(t *testing.T) {
+	const downDuration, secondCount = 7 * time.Second, 24
+	configure := func(config *termraft.Config) {
+		limitDiskBandwidth(config)
+		config.SnapshotLogBytes = 1 << 30 // a snapshot of the tests' state machine would replace the log at no cost
+	}
+	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: floodGroupCount, configure: configure}, func(t *testing.T, c *fixture) {
+			c.waitForAllLeaders()
+			c.CrashHost(3)
+			l := c.newLoad()
+			high := l.addStream(callStream{100, 128, termraft.PriorityHigh, 1, floodGroupCount}, secondCount)
+			l.addStream(callStream{3 * floodCapacity / floodEntryBytes, floodEntryBytes, termraft.PriorityNormal, 1, floodGroupCount}, secondCount)
+			time.Sleep(downDuration)
+			c.StartHost(3)
+			l.stop()
+			high.expectCommits(t, "high", secondCount-4, 99)
+		})
+	})
 }
