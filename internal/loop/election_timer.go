@@ -90,7 +90,7 @@ func (l *Loop) runElectionTimers() {
 // newer log may be blocking the calls of another host.
 func (l *Loop) isElectionUrgent(r *replica) bool {
 	return !l.hasManyGroups() || r.hasCalls && r.calls.CountRequests() > 0 || r.id == wire.CatalogGroup ||
-		r.hasSlot(electionWindow) || r.raft.IsBlockingCandidate()
+		r.hasSlot(electionWindow) || r.raft.IsBlockingCandidate() || r.raft.IsCampaignAwaited()
 }
 
 // runElectionTimer reports whether the deadline of r had passed.

@@ -37,14 +37,15 @@ func (l *Loop) handleWaitingCall(r *replica, from *raft.Link) {
 	r.raft.AwaitLeader()
 	switch {
 	case r.raft.HasFollowerOn(from):
-		if l.takeUrgentSlot(rejoinWindow, r) {
+		if !from.Down && l.takeUrgentSlot(rejoinWindow, r) { // the slot of an absent host would end at once
 			l.wakeForTick(r)
 			r.raft.BeginRejoinOf(from)
 		}
 	case r.raft.IsLeader() && l.envelope.Lineage != 0: // an empty replica has forwarded nothing
 		l.markDirty(r)
 		r.raft.AdoptRemovedFollower(from, sender.Replica)
-	case r.raft.MustCampaignFor(sender) && l.takeUrgentSlot(electionWindow, r):
+	default:
+		r.raft.RecordWaitingCall(sender)
 		l.watchElection(r)
 	}
 }

@@ -60,13 +60,17 @@ func (r *Replica) admitHeartbeat(f *follower) bool {
 	}
 	// A follower that has no announcement would give up a leader that sends it entries without heartbeats.
 	isOptional := f.hasAnnouncement || f.mode != modeReplicate
-	if isOptional && (f.awaitsRejoin || f.link.pacing.isBacklogged) && r.HasSupportedQuorum() {
+	isDeferred := f.awaitsRejoin && f.link.reportsWaitingCalls()
+	if isOptional && (isDeferred || f.link.pacing.isBacklogged) && r.HasSupportedQuorum() {
 		f.link.IsReturnAwaited = f.link.IsReturnAwaited || f.link.IsAbsent
 		return false
 	}
 	r.admitRepetition(f.link)
 	return true
 }
+
+// reportsWaitingCalls reports whether the peer has ReportWaitingCall, which came with the election timeout in its frames.
+func (l *Link) reportsWaitingCalls() bool { return l.ElectionTimeout != 0 }
 
 // deferRejoin ends the replication to f, whose host has failed or restarted. Otherwise each call would begin the rejoin of its group.
 func (r *Replica) deferRejoin(f *follower) {
@@ -132,7 +136,12 @@ func (r *Replica) sendWaitingCallQueries() {
 	}
 }
 
-// MustCampaignFor reports whether a call on the replica sender waits for an election that only a voter such as this one can begin.
-func (r *Replica) MustCampaignFor(sender wire.Member) bool {
-	return !r.HasTrustedLeader() && r.IsVoter() && !r.membership.HasVoter(sender)
+// RecordWaitingCall notes that a call on the replica sender waits for a leader. This replica may learn only later that it has none.
+func (r *Replica) RecordWaitingCall(sender wire.Member) {
+	if r.IsVoter() && !r.membership.HasVoter(sender) {
+		r.timer.awaitedUntil = r.environment.Now + 2*r.environment.GetRoundInterval()
+	}
 }
+
+// IsCampaignAwaited reports whether a call has recently waited on a replica that cannot campaign itself.
+func (r *Replica) IsCampaignAwaited() bool { return r.environment.Now < r.timer.awaitedUntil }

@@ -26,6 +26,8 @@ type electionTimer struct {
 	resignedUntil time.Duration
 	// callReportedAt is the time of the last query of sendWaitingCallQueries, or zero.
 	callReportedAt time.Duration
+	// awaitedUntil is the end of IsCampaignAwaited.
+	awaitedUntil time.Duration
 	// lostMajority says that the last campaign found too many replaced replica ids to reach a quorum.
 	lostMajority bool
 	// needsHaltedVoters says that a campaign found no quorum without the voters that have halted.

@@ -167,3 +167,33 @@ func TestCallOnAResumedHostBypassesTheRejoinWindow(t *testing.T) {
 		s.waitForSuccess(c)
 	})
 }
+
+// runWithEarlierRelease runs for duration, and passes on the frames of held without the election timeout, as 0.5.0 sends them.
+func (s *script) runWithEarlierRelease(held *hold, duration time.Duration) {
+	for endAt := s.now + duration; s.now < endAt; s.runFor(time.Millisecond) {
+		frames := held.frames
+		held.frames = nil
+		for _, f := range frames {
+			info, messages, err := wire.SplitFrame(f.frame.Data)
+			s.require(err == nil, "a held frame is invalid: %v", err)
+			info.Service.ElectionTimeout = 0
+			f.frame.Data = wire.FinishFrame(slices.Clone(messages), &info)
+			s.deliverFrames(f)
+		}
+	}
+}
+
+// Such a host cannot report its calls, which would wait for the turn of their groups.
+func TestRejoinOfAnEarlierReleaseNeedsNoSlot(t *testing.T) {
+	runLongQueueScript(t, 3, func(s *script) {
+		s.restartHost3(false)
+		held := s.holdFrames(func(m message) bool { return m.sender == 3 && m.Kind == wire.KindExchange })
+		s.runWithEarlierRelease(held, electionTimeout/2)
+		active := s.selectGroup(wire.GroupID(len(s.groups)))
+		s.require(!active.getRaft(3).HasTrustedLeader(), "the last group has had its turn already")
+		active.getReplica(1).propose(0)
+		s.runWithEarlierRelease(held, electionTimeout/2)
+		s.require(active.getRaft(3).HasTrustedLeader(), "the awake leader has not contacted host 3")
+		s.releaseFrames(held)
+	})
+}

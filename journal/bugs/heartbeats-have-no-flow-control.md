@@ -11,7 +11,7 @@ All fixes apply only to hosts with over 2,500 groups.
 | Cause | Fix |
 |---|---|
 | Heartbeats, empty appends and vote requests were repeated however far behind the receiver was. It got 250,000 messages a second | No repetition until the peer's echo shows that it has processed those of an earlier tick. That needs no threshold on the backlog, and always makes progress |
-| Every call began the rejoin of its group, outside the window | A leader with a quorum leaves the returned follower alone until it has a slot |
+| Every call began the rejoin of its group, outside the window | A leader with a quorum leaves the returned follower alone until it has a slot. A host of 0.5.0 is exempt, since it cannot [report its calls](call-waits-for-its-window.md) |
 | A match search or a promotion made the leader send heartbeats to all followers | Followers that are up to date get none |
 | The restarted host kept all replicas awake that waited for their replay. Their ticks, housekeeping and flushes took three quarters of its core, which starved the replay | They sleep. A replica with a call or a leader goes first |
 | The catalog's hints woke all leaderless replicas at once. An emptied host also sent 400,000 member queries | A hint only flushes such a replica, and its timer asks. No member query wakes a replica |
@@ -19,21 +19,21 @@ All fixes apply only to hosts with over 2,500 groups.
 ## Results
 
 Five one-core hosts take 3,000 proposals a second each, on random groups. Each figure is one run, on a machine whose other work changed its speed by
-up to a factor of two. The runs with 100,000 groups after the fix predate its last changes to the member queries and hints, except the wipes.
+up to a factor of two. The pause predates the last changes to the member queries and hints.
 
 | Fault | Before | After |
 |---|---|---|
 | Restart, 40,000 groups | The host's calls failed for 10 s. On a slower day, all hosts collapsed | No failed call |
-| Restart, 100,000 groups | The host served nothing for the remaining 30 s | It serves after 12 s, and has caught up after 24. The other hosts' calls all succeed |
+| Restart, 100,000 groups | The host served nothing for the remaining 30 s | It serves after 9 s, and has caught up after 21. The other hosts' calls all succeed |
 | Pause of 6 s, 100,000 groups | Not run | The other hosts' calls all succeed, within 1.6 s. The host serves 3 s after it resumes |
-| Wipe, 100,000 groups | No commit on any host from 6 s on, and almost no leader | The other hosts keep their leaders. In their worst 3 s they commit 26% and 71% of their load, in two runs |
+| Wipe, 100,000 groups | No commit on any host from 6 s on, and almost no leader | The other hosts keep their leaders. In their worst 2 or 3 s they commit 26%, 71% and 81% of their load, in three runs. The last ran to the end of the rebuild, after 30 s |
 
 A deferred rejoin leaves a busy group without that replica for as long as an idle one. The steady state has one more comparison for each heartbeat.
 
 ## What remains
 
 A rebuild still overloads one-core hosts with 100,000 groups. Beside the promotions, they then apply a report for each group to the catalog, and mark a heap of
-1.1 GB. A third run, in which the load alone took twice the usual time of the loop and the member queries were not yet reduced, had no commits for 12 s.
+1.1 GB. An earlier run, in which the failure of the host alone saturated the others and the member queries were not yet reduced, had no commits for 12 s.
 A smaller window for rejoins while the loop is late gave 30 to 70% of the load for 25 s, in one run, and was not kept.
 
 A host that is paused or cut off still wakes all its leaders in one step, since they must resign in time. With 100,000 groups its loop was 1.3 s late after a pause.
