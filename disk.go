@@ -1,11 +1,14 @@
 package termraft
 
 import (
+	"context"
 	"fmt"
 
+	"github.com/lorimer-scheduling/termraft/internal/host"
 	"github.com/lorimer-scheduling/termraft/internal/iobudget"
 	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // DiskUser is an optional interface of a [StateMachine] that writes files of its own, such as a database's tables.
@@ -19,6 +22,7 @@ type DiskUser interface {
 // for concurrent use, also after the host has closed. A nil Disk delays and refuses nothing.
 type Disk struct {
 	storage *storage.Storage
+	host    *host.Host
 }
 
 func (d *Disk) getBudget() *iobudget.Budget {
@@ -49,6 +53,26 @@ func (d *Disk) ReserveSpace(directory string, byteCount int64) (*SpaceReservatio
 		return nil, fmt.Errorf("termraft: reserve space: %w", err)
 	}
 	return &SpaceReservation{reservation}, nil
+}
+
+// IsStateSuperseded reports whether the host's replica of group is healthy, and has reached appliedIndex in the history that
+// label names. label is from [DatabaseLabeler]. A database can then delete a copy of that state, such as a damaged one.
+func (d *Disk) IsStateSuperseded(group GroupID, label string, appliedIndex uint64) bool {
+	return d != nil && d.host.IsStateSuperseded(wire.GroupID(group), label, appliedIndex)
+}
+
+// IsStateAbandoned asks the catalog whether the group that label names has been destroyed, or has moved off this host since
+// appliedIndex. A database can then delete that state, unless a run of group has begun to use it. [GroupConfig].OnDeleted
+// reports only the replicas that the data directory has.
+func (d *Disk) IsStateAbandoned(ctx context.Context, group GroupID, label string, appliedIndex uint64) (bool, error) {
+	if d == nil {
+		return false, nil
+	}
+	isAbandoned, err := d.host.IsStateAbandoned(ctx, wire.GroupID(group), label, appliedIndex)
+	if err != nil {
+		return false, fmt.Errorf("termraft: read the record of group %d: %w", group, err)
+	}
+	return isAbandoned, nil
 }
 
 // SpaceReservation is disk space that the host's snapshots and other reservations leave free. It is safe for concurrent use.

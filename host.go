@@ -55,7 +55,7 @@ func openHost(config *Config) (*Host, error) {
 	}
 	h.core = core
 	h.engine = core.Engine
-	h.disk = &Disk{storage: core.Engine.Storage}
+	h.disk = &Disk{storage: core.Engine.Storage, host: core}
 	h.registry = core.Registry
 	h.agent = core.Agent
 	h.quota = &core.Quota

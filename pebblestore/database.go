@@ -46,6 +46,7 @@ type Database struct {
 	flusher   *flusher
 	drainer   drainer
 	reclaimer reclaimer
+	remover   obsoleteDataRemover
 	rewrites  blobRewrites
 	workers   sync.WaitGroup
 	staging   staging
@@ -80,7 +81,7 @@ func Open(directory string, options Options) (*Database, error) {
 		return nil, errors.New("pebblestore: Options.Apply is nil")
 	}
 	d := &Database{options: options, groups: map[termraft.GroupID]*groupState{}}
-	d.flusher, d.rewrites.database = newFlusher(d), d
+	d.flusher, d.rewrites.database, d.remover.database = newFlusher(d), d, d
 	d.reclaimer = reclaimer{isDue: make(chan struct{}, 1), pending: map[*groupState]struct{}{}}
 	d.drainer = drainer{isDue: make(chan struct{}, 1), dueTimes: map[*groupState]time.Time{}}
 	settings, cacheBytes := d.newSettings()
@@ -108,6 +109,7 @@ func Open(directory string, options Options) (*Database, error) {
 	d.workers.Go(d.flusher.runTimer)
 	d.workers.Go(func() { d.drainer.runWorker(d.flusher.ctx) })
 	d.workers.Go(func() { d.reclaimer.runWorker(d.flusher.ctx) })
+	d.workers.Go(func() { d.remover.runWorker(d.flusher.ctx) })
 	if !settings.ReadOnly && !settings.DisableAutomaticCompactions {
 		d.workers.Go(func() { (&garbageCollector{database: d}).runWorker(d.flusher.ctx) })
 	}
@@ -152,6 +154,7 @@ func (d *Database) openPebble(path string, settings *pebble.Options) error {
 		return errors.Join(err, d.closePebble())
 	}
 	d.reserve.refillFiles()
+	d.remover.findCandidates()
 	return nil
 }
 

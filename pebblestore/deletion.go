@@ -20,11 +20,17 @@ const reclaimDelay = time.Second
 // deleteKeys lets a later group with this id start empty. Options.OnFailure gets its error.
 func (s *Store) deleteKeys() {
 	s.setPartial(true) // a read may have passed its barrier
-	if err := errors.Join(s.database.staging.removeGroup(s.id), s.deleteStoredKeys()); err != nil {
+	if err := s.removeKeys(); err != nil {
 		_ = s.database.recordFailure(fmt.Errorf("delete group %d: %w", s.id, err))
 	}
-	s.chain = chain{}
-	s.database.reclaimer.addGroup(s.groupState)
+}
+
+// removeKeys also removes the group's staged snapshots.
+func (g *groupState) removeKeys() error {
+	err := errors.Join(g.database.staging.removeGroup(g.id), g.deleteStoredKeys())
+	g.chain = chain{}
+	g.database.reclaimer.addGroup(g)
+	return err
 }
 
 // deleteStoredKeys prefers a tombstone. An excision needs no flush, but leaves whole each table that another group shares,

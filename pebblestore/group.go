@@ -26,6 +26,8 @@ type groupState struct {
 	writtenPosition, requiredPosition uint64
 	// isFreshlyIngested says that no batch has followed the last ingestion of a state.
 	isFreshlyIngested bool
+	// isUnclaimed says that the keys are from before Open, and that no run has read them.
+	isUnclaimed atomic.Bool
 
 	// readMutex is held by each read that may run beside the store's goroutine, until it has its value or its iterator.
 	readMutex  sync.RWMutex

@@ -120,9 +120,7 @@ func (d *Database) salvageGroups(settings *pebble.Options) error {
 	if err := d.Flush(); err != nil {
 		return err
 	}
-	name := makeQuarantinedName()
-	guard.GetDefaultLogger().Warn("delete the quarantined database once all groups serve", "directory", d.directory.joinPath(name))
-	return d.directory.renameEntry(quarantineCopying, name)
+	return d.directory.renameEntry(quarantineCopying, makeQuarantinedName())
 }
 
 func (d *Database) copyGroups(source *pebble.DB) error {

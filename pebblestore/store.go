@@ -149,6 +149,7 @@ func (s *Store) commitBatch(appliedIndex uint64) error {
 
 // LoadAppliedIndex implements [termraft.PersistentStateMachine].
 func (s *Store) LoadAppliedIndex() (uint64, error) {
+	s.claimKeys()
 	if err := s.drainBuffer(); err != nil {
 		return 0, err
 	}
@@ -225,6 +226,7 @@ func (s *Store) readDurableIndex() (index uint64, err error) {
 
 // LoadLabel implements [termraft.DatabaseLabeler].
 func (s *Store) LoadLabel() (string, error) {
+	s.claimKeys()
 	label, err := readValue(s.database.pebble, s.keys.label)
 	if errors.Is(err, ErrNotFound) {
 		return "", nil

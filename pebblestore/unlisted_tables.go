@@ -32,14 +32,9 @@ func (d directory) keepUnlistedTables(names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	description, err := pebble.Peek(d.path, d.fs)
-	if err != nil {
+	manifestPath, isIncomplete, err := d.checkManifest()
+	if !isIncomplete {
 		return err
-	}
-	manifestPath := description.ManifestFilename
-	isDamaged, err := hasDamagedRecord(d.fs, manifestPath)
-	if isShortened, sizeErr := d.hasLostRecords(manifestPath); !isDamaged && !isShortened {
-		return errors.Join(err, sizeErr)
 	}
 	target := d.getChild(makeQuarantinedName())
 	guard.GetDefaultLogger().Warn("the last record of the manifest is incomplete, damaged or lost, so the tables that the others do not list are "+
@@ -52,6 +47,18 @@ func (d directory) keepUnlistedTables(names []string) error {
 		err = errors.Join(err, d.fs.Rename(d.joinPath(name), target.joinPath(name)))
 	}
 	return errors.Join(err, target.syncEntries(), d.syncEntries())
+}
+
+// checkManifest finds the current manifest, and reports whether its last record is damaged or lost.
+func (d directory) checkManifest() (path string, isIncomplete bool, err error) {
+	description, err := pebble.Peek(d.path, d.fs)
+	if err != nil {
+		return "", false, err
+	}
+	path = description.ManifestFilename
+	isDamaged, err := hasDamagedRecord(d.fs, path)
+	isShortened, sizeErr := d.hasLostRecords(path)
+	return path, isDamaged || isShortened, errors.Join(err, sizeErr)
 }
 
 func hasDamagedRecord(filesystem pebblevfs.FS, path string) (isDamaged bool, err error) {

@@ -75,6 +75,13 @@ func (r *databaseReplica[M]) StoreLabel(label string) error {
 	return r.persistent.StoreLabel(label)
 }
 
+// SetDisk implements termraft.DiskUser.
+func (r *databaseReplica[M]) SetDisk(disk *termraft.Disk) {
+	if user, isUser := termraft.StateMachine(r.machine).(termraft.DiskUser); isUser {
+		user.SetDisk(disk)
+	}
+}
+
 // SetHistoryTag implements termraft.HistoryTagger.
 func (r *databaseReplica[M]) SetHistoryTag(tag string) {
 	r.lock <- struct{}{}

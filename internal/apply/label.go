@@ -49,6 +49,13 @@ func formatOwner(group wire.GroupID, clusterID string) string {
 	return fmt.Sprintf("group %d of cluster %q", group, clusterID)
 }
 
+// ParseLabelLineage returns the lineage in text, if that is a label of group in the cluster with clusterID.
+func ParseLabelLineage(text string, group wire.GroupID, clusterID string) (lineage uint64, isOwned bool) {
+	numbers, isOwned := strings.CutPrefix(text, formatOwner(group, clusterID)+lineageSeparator)
+	_, err := fmt.Sscanf(numbers, "%d", &lineage)
+	return lineage, isOwned && err == nil
+}
+
 // cutOwner returns the rest of a label that names this group, in this cluster or in one from which it was copied.
 func (m *Machine) cutOwner(text string) (numbers string, isOwned bool) {
 	clusterIDs := []string{m.ClusterID}

@@ -103,8 +103,7 @@ func hasLeftGroup(summary *loop.ReplicaSummary) bool {
 // membership that supersedes the log's. A replica that an operator has removed from a pinned group has not moved.
 func (f *replicaFacts) hasMovedAway() bool {
 	record, latest := f.record, f.summary.Latest
-	isPlaced := record.VoterCount > 0 || slices.Contains(record.Departed, f.self)
-	if record.State != catalogstate.GroupCreated || record.Index == 0 || record.NeedsHost(f.self) || !isPlaced {
+	if !record.HasMovedOff(f.self) {
 		return false
 	}
 	if latest == nil {

@@ -53,7 +53,7 @@ func (h *Host) partitionQuarantinedGroups(groups []wal.QuarantinedGroup) (releas
 		isReleased := h.isRefilled(group) || isRedundant && continuesLog(group, view.Membership.Lineage, view.Term)
 		if !isReleased && lookupErr == nil {
 			var record *catalogstate.GroupRecord
-			if record, lookupErr = h.readQuarantinedRecord(group.ID); lookupErr == nil {
+			if record, lookupErr = h.readQuarantinedRecord(context.Background(), group.ID); lookupErr == nil {
 				// An empty replica does not know its leader's lineage.
 				isReleased = h.isMovedOrDestroyed(group, record) ||
 					isRedundant && view.Membership.Lineage == 0 && continuesLog(group, record.Lineage, record.Term)
@@ -121,8 +121,8 @@ func (h *Host) isRefilled(group wal.QuarantinedGroup) bool {
 		continuesLog(group, membership.Lineage, view.Term)
 }
 
-func (h *Host) readQuarantinedRecord(id wire.GroupID) (*catalogstate.GroupRecord, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), quarantineLookupTimeout.ToDuration(h.config.ElectionTimeout))
+func (h *Host) readQuarantinedRecord(ctx context.Context, id wire.GroupID) (*catalogstate.GroupRecord, error) {
+	ctx, cancel := context.WithTimeout(ctx, quarantineLookupTimeout.ToDuration(h.config.ElectionTimeout))
 	defer cancel()
 	records, err := h.CallAgent(ctx, func(agent *catalog.Agent) *catalog.Call {
 		if id == wire.CatalogGroup {

@@ -8,7 +8,7 @@ var lifecycleDefects = []defect{
 		"lifecycle takes a departed host for a joining one", "catalog/lifecycle.go",
 		"!slices.Contains(f.record.Departed, f.self)", "true",
 	},
-	{"lifecycle deletes a replica of a pinned group", "catalog/lifecycle.go", " || !isPlaced", " || !isPlaced && false"},
+	{"lifecycle deletes a replica of a pinned group", "catalog/catalogstate/placement_record.go", " && isPlaced\n", " && (isPlaced || true)\n"},
 	{"lifecycle never confirms a record", "catalog/reconcile.go", "a.replicas.confirmations.Push(r)", ""},
 	{"lifecycle confirms a record once", "catalog/reconcile.go", "summary.IsRemoved && facts.isRecordConfirmed", "false"},
 	{"idle host never polls again", "catalog/poll.go", "p.nextAt = a.scheduleStep(interval - ", "p.nextAt = a.scheduleStep(1000*interval - "},

@@ -74,6 +74,12 @@ func (r *GroupRecord) NeedsHost(host wire.HostID) bool {
 	return r.HasHost(host) || r.Move != nil && r.Move.Add == host
 }
 
+// HasMovedOff reports whether the cluster has placed the group without host, by a committed membership.
+func (r *GroupRecord) HasMovedOff(host wire.HostID) bool {
+	isPlaced := r.VoterCount > 0 || slices.Contains(r.Departed, host)
+	return r.State == GroupCreated && r.Index != 0 && !r.NeedsHost(host) && isPlaced
+}
+
 // AllowsMove reports whether move, which was planned as if the changes in progress had finished, is valid already.
 func (r *GroupRecord) AllowsMove(move placement.Move) bool {
 	if r.State != GroupCreated || r.Index == 0 || r.HasOutgoingVoters() {
