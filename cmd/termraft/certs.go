@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -132,15 +133,21 @@ func newCertsRenewCommand(flags *certsFlags) *cobra.Command {
 		Short: "Replace certificates and their keys, keeping their identities and names",
 		Long: `Replace the named certificates, or all but the authority's, with new ones that have new keys and the
 same identities, roles and names. The old ones stay valid until they expire. If interrupted, run it
-again.`,
+again. A certificate that no authority in ca.crt has signed may have been revoked, so it is replaced
+only if it is named. Without names, the exit code is 3 if one remains.`,
 		Example: "  termraft certs renew\n  termraft certs renew host-2 operator",
 		RunE: func(command *cobra.Command, names []string) error {
 			renewedNames, err := renewCertificates(flags.directory, names, flags.validity)
 			if err != nil {
 				return err
 			}
-			_, err = flags.printCertificates(command, renewedNames)
-			return err
+			if len(renewedNames) > 0 {
+				if _, err = flags.printCertificates(command, renewedNames); err != nil {
+					return err
+				}
+			}
+			subjects, err := readSubjects(flags.directory, names)
+			return cmp.Or(err, checkTrust(subjects))
 		},
 	}
 }
@@ -148,7 +155,7 @@ again.`,
 func newCertsListCommand(flags *certsFlags) *cobra.Command {
 	return &cobra.Command{
 		Use:     "list",
-		Short:   "List the certificates; exit with code 3 if one expires within 30 days",
+		Short:   "List the certificates; exit with code 3 if one is untrusted or expires within 30 days",
 		Example: "  termraft certs list --dir /etc/termraft",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -158,7 +165,7 @@ func newCertsListCommand(flags *certsFlags) *cobra.Command {
 			}); err == nil && i >= 0 {
 				return attentionError{fmt.Errorf("%s expires at %v", subjects[i].Name, subjects[i].ExpiresAt)}
 			}
-			return err
+			return cmp.Or(err, checkTrust(subjects))
 		},
 	}
 }

@@ -34,6 +34,8 @@ type certificateSubject struct {
 	ClusterID string   `json:"cluster_id"`
 	// ExpiresAt is the earliest expiry in the file, which may hold a chain or a bundle.
 	ExpiresAt time.Time `json:"expires_at"`
+	// IsUntrusted says that the directory has an authority's key, and that no certificate of its ca.crt has signed this one.
+	IsUntrusted bool `json:"untrusted,omitempty"`
 	// clientName is the name in the certificate, which may differ from that of its file.
 	clientName string
 	uris       []*url.URL
@@ -124,17 +126,45 @@ func readSubjects(directory string, names []string) ([]certificateSubject, error
 			}
 		}
 	}
+	authorities, err := readAuthorities(directory)
+	if err != nil {
+		return nil, err
+	}
 	subjects := make([]certificateSubject, len(names))
 	for i, name := range names {
 		subjects[i] = certificateSubject{Name: name, Path: certs.LocateFiles(directory, name).Certificate}
-		if err := subjects[i].readCertificate(); err != nil {
+		if err := subjects[i].readCertificate(authorities); err != nil {
 			return nil, fmt.Errorf("certificate %q: %w", name, err)
 		}
 	}
 	return subjects, nil
 }
 
-func (s *certificateSubject) readCertificate() error {
+// readAuthorities returns the certificates of ca.crt, or nil without ca.key: a client's ca.crt need not have its own issuer.
+func readAuthorities(directory string) ([]*x509.Certificate, error) {
+	files := certs.LocateFiles(directory, certs.AuthorityName)
+	if _, err := os.Stat(files.Key); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return certs.ReadCertificates(files.Certificate)
+}
+
+// checkTrust returns an attentionError that names the untrusted ones among subjects, or nil.
+func checkTrust(subjects []certificateSubject) error {
+	var names []string
+	for _, subject := range subjects {
+		if subject.IsUntrusted {
+			names = append(names, subject.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return attentionError{fmt.Errorf("no authority in ca.crt has signed the certificates %s, so they are not renewed by default; "+
+		"remove the files of a revoked one, and run `termraft certs renew NAME` for one that keeps its rights", strings.Join(names, ", "))}
+}
+
+func (s *certificateSubject) readCertificate(authorities []*x509.Certificate) error {
 	certificates, err := certs.ReadCertificates(s.Path)
 	if err != nil {
 		return err
@@ -143,6 +173,12 @@ func (s *certificateSubject) readCertificate() error {
 	s.ExpiresAt = slices.MinFunc(certificates, func(a, b *x509.Certificate) int {
 		return a.NotAfter.Compare(b.NotAfter)
 	}).NotAfter
+	isIssuer := func(authority *x509.Certificate) bool {
+		return slices.ContainsFunc(certificates, func(c *x509.Certificate) bool {
+			return c.Equal(authority) || c.CheckSignatureFrom(authority) == nil
+		})
+	}
+	s.IsUntrusted = len(authorities) > 0 && !slices.ContainsFunc(authorities, isIssuer)
 	s.readIdentities(certificate)
 	s.IsFrontend = slices.Contains(s.Roles, certs.RoleWorker) && !slices.Contains(s.Roles, certs.RoleOperator) &&
 		certs.FindWorkerID(certificate, s.ClusterID) == ""
@@ -187,7 +223,7 @@ func (s *certificateSubject) checkRenewal(renewed certs.KeyPair) error {
 	return nil
 }
 
-// renewCertificates replaces the named certificates, or all but the authority's, and returns their names.
+// renewCertificates replaces the named certificates, or all trusted ones but the authority's, and returns their names.
 func renewCertificates(directory string, names []string, validity time.Duration) (renewedNames []string, err error) {
 	authority, err := certs.LoadAuthority(directory)
 	if err != nil {
@@ -205,6 +241,9 @@ func renewCertificates(directory string, names []string, validity time.Duration)
 		if subject.ClusterID != authority.ClusterID() {
 			return nil, fmt.Errorf("%s is of cluster %q, expected %q", subject.Path, subject.ClusterID, authority.ClusterID())
 		}
+	}
+	if len(names) == 0 { // the authority may have been replaced to revoke them
+		subjects = slices.DeleteFunc(subjects, func(s certificateSubject) bool { return s.IsUntrusted })
 	}
 	keyPairs, err := issueKeyPairs(authority, subjects, validity)
 	if err != nil {

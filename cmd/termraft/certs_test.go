@@ -140,3 +140,38 @@ func TestCertsRenewKeepsRoles(t *testing.T) {
 		}
 	}
 }
+
+func TestCertsRenewSkipsCertificatesOfAReplacedAuthority(t *testing.T) {
+	t.Parallel()
+	directory, newDirectory := t.TempDir(), t.TempDir()
+	directoryFlag := "--dir=" + directory
+	readFile := func(directory, name string) []byte {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		return content
+	}
+	runOfflineCommand(t, 0, "", "certs", "create", directoryFlag, "--cluster-id=test", "--hosts=1", "--operators=kept,revoked")
+	runOfflineCommand(t, 0, "", "certs", "create", "--dir="+newDirectory, "--cluster-id=test", "--hosts=1")
+	bundle := slices.Concat(readFile(directory, "ca.crt"), readFile(newDirectory, "ca.crt"))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.crt"), bundle, 0o600))
+	for _, name := range []string{"host-1.crt", "host-1.key"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), readFile(newDirectory, name), 0o600))
+	}
+	runOfflineCommand(t, 0, "", "certs", "list", directoryFlag)
+
+	for _, name := range []string{"ca.crt", "ca.key"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), readFile(newDirectory, name), 0o600))
+	}
+	revokedCertificate := readFile(directory, "revoked.crt")
+	runOfflineCommand(t, exitNeedsAttention, "the certificates kept, revoked,", "certs", "list", directoryFlag)
+	runOfflineCommand(t, 0, "kept.crt", "certs", "renew", directoryFlag, "kept")
+	runOfflineCommand(t, exitNeedsAttention, "the certificates revoked,", "certs", "renew", directoryFlag)
+	if !slices.Equal(readFile(directory, "revoked.crt"), revokedCertificate) {
+		t.Error("the new authority has signed revoked.crt")
+	}
+	if slices.Equal(readFile(directory, "host-1.crt"), readFile(newDirectory, "host-1.crt")) {
+		t.Error("host-1.crt was not renewed")
+	}
+	require.NoError(t, removeKeyPair(directory, "revoked"))
+	runOfflineCommand(t, 0, "", "certs", "list", directoryFlag)
+}
