@@ -42,7 +42,7 @@ func (l *Loop) measureCondition() {
 		if id == wire.CatalogGroup || r.raft.GetLastIndex() == 0 || r.raft.IsRemoved() {
 			continue
 		}
-		sizes = append(sizes, placement.ReplicaSize{Group: id, Bytes: r.estimateDiskBytes()})
+		sizes = append(sizes, placement.ReplicaSize{Group: id, Bytes: l.estimateDiskBytes(r)})
 		if r.group != nil && l.getApplyError(r) == nil {
 			continue
 		}
@@ -71,9 +71,10 @@ func (l *Loop) measureCondition() {
 	m.wasFull, m.hasSpaceReport = false, false
 }
 
-// estimateDiskBytes returns the space that a copy of r needs: its state, and the longest log that it has had.
-func (r *replica) estimateDiskBytes() int64 {
-	s := &r.snapshots
-	s.space.peakLogBytes = max(s.space.peakLogBytes, r.countLogBytes())
-	return int64(max(r.raft.GetSnapshot().Size, s.stateBytes)) + s.space.peakLogBytes
+// estimateDiskBytes returns the space that a copy of r needs: its state, and its log. An earlier, longer log counts up to
+// the size at which a snapshot is now due, so that the estimate does not change with every snapshot.
+func (l *Loop) estimateDiskBytes(r *replica) int64 {
+	s, snapshot, logBytes := &r.snapshots, r.raft.GetSnapshot(), r.countLogBytes()
+	s.space.peakLogBytes = min(max(s.space.peakLogBytes, logBytes), int64(l.getSnapshotLogBytes(r.id, snapshot)))
+	return int64(max(snapshot.Size, s.stateBytes)) + max(s.space.peakLogBytes, logBytes)
 }

@@ -20,7 +20,7 @@ type snapshotSpace struct {
 	retryAt time.Duration
 	// hasRefusedOffer says that the last offer of a snapshot did not fit.
 	hasRefusedOffer bool
-	// peakLogBytes is the most that estimateDiskBytes has seen of countLogBytes.
+	// peakLogBytes is the most that estimateDiskBytes has seen of countLogBytes, up to getSnapshotLogBytes.
 	peakLogBytes int64
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -139,10 +138,26 @@ func TestReplicasOfEqualSizeKeepAReportSmall(t *testing.T) {
 }
 
 func TestHundredsOfLargeReplicasAreNotUnderestimated(t *testing.T) {
-	knownissue.ExpectFailure(t, "the estimate is", func(t *testing.T) {
-		const largeCount, largeBytes = 300, 1 << 30
-		if estimate := newSkewedCondition(largeCount, largeBytes).GetReplicaBytes(largeCount); estimate < largeBytes/2 {
-			t.Fatalf("the estimate is %d bytes, expected about %d", estimate, largeBytes)
+	const largeCount, largeBytes = 300, 1 << 30
+	c := newSkewedCondition(largeCount, largeBytes)
+	if estimate := c.GetReplicaBytes(largeCount); estimate < largeBytes/2 {
+		t.Fatalf("the estimate is %d bytes, expected about %d", estimate, largeBytes)
+	}
+	if estimate := c.GetReplicaBytes(largeCount + 1); estimate != 1<<10 {
+		t.Fatalf("the estimate of a small replica is %d bytes, expected %d", estimate, 1<<10)
+	}
+}
+
+func TestFullListOfSizesUnderestimatesNoReplica(t *testing.T) {
+	const largeCount, largeBytes = maxListedSizeCount + 100, 1 << 30
+	sizes := make([]ReplicaSize, 4*largeCount)
+	for i := range sizes {
+		if sizes[i].Group = wire.GroupID(i + 1); i < largeCount {
+			sizes[i].Bytes = largeBytes
 		}
-	})
+	}
+	c := NewCondition(1<<50, 1<<49, sizes, nil)
+	if estimate := c.GetReplicaBytes(largeCount); estimate != largeBytes || len(c.Sizes) != maxListedSizeCount {
+		t.Errorf("%d sizes are listed and the estimate is %d bytes, expected %d and %d", len(c.Sizes), estimate, maxListedSizeCount, largeBytes)
+	}
 }

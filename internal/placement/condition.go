@@ -12,7 +12,7 @@ const (
 	marginDivisor  = 10
 	maxMarginBytes = 1 << 30
 	// maxListedSizeCount bounds Condition.Sizes, and maxListedHaltCount bounds Condition.Halted.
-	maxListedSizeCount = 256
+	maxListedSizeCount = 8192
 	maxListedHaltCount = 1024
 	// largestSizeCount is the number of large replicas that are listed even if the mean describes them well.
 	largestSizeCount = 32
@@ -28,7 +28,8 @@ type Condition struct {
 	SpareBytes  int64 `json:"spare,omitempty"`
 	// ReplicaCount is the number of replicas whose space SpareBytes takes into account.
 	ReplicaCount int `json:"replicas,omitempty"`
-	// Sizes holds the largest replicas, in ascending order of their groups. MeanBytes is the mean size of the others.
+	// Sizes holds the largest replicas, in ascending order of their groups. MeanBytes is the mean size of the others,
+	// or the size of the largest of them if that is far above the mean and Sizes is full.
 	Sizes     []ReplicaSize `json:"sizes,omitempty"`
 	MeanBytes int64         `json:"mean,omitempty"`
 	// Halted lists, in ascending order, the replicas that have halted, or have long been stopped or stuck.
@@ -66,9 +67,13 @@ func NewCondition(capacityBytes, availableBytes int64, sizes []ReplicaSize, halt
 	}
 	slices.SortFunc(c.Sizes, func(x, y ReplicaSize) int { return cmp.Or(cmp.Compare(y.Bytes, x.Bytes), compareGroups(x, y)) })
 	listedCount := 0
-	for _, size := range c.Sizes[:min(len(c.Sizes), maxListedSizeCount)] {
+	for _, size := range c.Sizes {
 		isLarge := listedCount < largestSizeCount && size.Bytes >= c.getResolution()/4
 		if !isLarge && !hasChanged(size.Bytes, totalBytes/int64(len(sizes)-listedCount), c.getReplicaResolution()) {
+			break
+		}
+		if listedCount == maxListedSizeCount { // an underestimate could fill the disk of a move's destination
+			totalBytes = size.Bytes * int64(len(sizes)-listedCount)
 			break
 		}
 		listedCount++

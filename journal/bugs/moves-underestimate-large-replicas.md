@@ -9,9 +9,13 @@
   a listed size again after a change of that much. The encoding and the catalog's rules are unchanged.
 - **Cost:** With uneven groups, a host reports more often, and a report can take about 10 KB instead of 1 KB.
 - **Tests:** `TestReplicasFarAboveTheMeanAreReported`, `TestReplicasOfEqualSizeKeepAReportSmall`.
-- **Open:** Replicas beyond the 256 still count with the mean: `TestHundredsOfLargeReplicasAreNotUnderestimated` is expected to fail.
 - **Second fix:** A finished move was charged at its destination's mean size until that host's next report, since a report does not name every
   replica that it covers. A host that has gained replicas is now charged for as many of the groups that half of their voters list as large, and it does
   not: `TestFinishedMoveIsChargedWithTheSizeOfItsGroup`. A group that gains most of its voters between two reports is still charged at the mean.
-- **Rejected:** Counting every unlisted replica as the largest of them would block repairs of small groups that fit. A list without a
-  limit could exceed the size of a catalog command.
+- **Third fix:** Replicas beyond the 256 still counted with the mean. The list now has up to 8,192, and if it is full, the rest count as the largest of
+  them, so its bound causes no underestimate. Earlier releases read a list of any length, so this needs no finalization.
+  `TestHundredsOfLargeReplicasAreNotUnderestimated`, `TestFullListOfSizesUnderestimatesNoReplica`.
+- **Its cost:** A report can take about 300 KB, at most every 2 ET. All reports together list each replica at most once. Beyond 8,192 large
+  replicas on one host, a move of a small group needs the space of a large one.
+- **Rejected:** Counting every unlisted replica as the largest beyond only 256 would block repairs of small groups that fit. Classes of sizes with lists of ids
+  would take a sixth of the bytes, but need a new field, and so a finalization.

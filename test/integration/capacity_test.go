@@ -184,3 +184,22 @@ func TestLoweringTheVoterCountRemovesTheHaltedReplica(t *testing.T) {
 		})
 	})
 }
+
+func TestDecommissionNeedsNoSpaceForALogThatIsGone(t *testing.T) {
+	runSizedCluster(t, 4, 2, 3, func(c *sizedCluster) {
+		c.growGroups(4 << 20)
+		for _, group := range c.describeCluster(1).Groups {
+			c.commitCommand(group.Voters[0], group.ID, string(newPayload(7<<20)))
+		}
+		time.Sleep(recoveryBound)
+		c.growGroups(0)
+		for _, host := range c.hostIDs {
+			file, err := c.disks[host].Create(foreignPath)
+			c.checkError(err)
+			c.checkError(errors.Join(vfs.ExtendFile(file, 0, sizedVolumeBytes-c.disks[host].(*vfs.Memory).UsedBytes()-22<<20), file.Close()))
+		}
+		time.Sleep(recoveryBound)
+		leavingHost := slices.Max(c.describeCluster(1).Groups[0].Voters)
+		c.checkError(c.hosts[1].DecommissionHost(c.newContext(), leavingHost))
+	})
+}
