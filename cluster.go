@@ -11,7 +11,8 @@ import (
 
 // CatalogGroupID is the id under which logs, [Host.LocateGroup] and [InspectDataDir] show the catalog: the internal
 // group that records the hosts and groups of the cluster. It keeps up to five voters by itself. Proposals, reads,
-// elections, membership changes and restarts work without it. Its id is 0.
+// elections, membership changes and restarts work without it, except that membership changes need it until the upgrade
+// to 0.5.0 is finalized. Its id is 0.
 const CatalogGroupID = GroupID(wire.CatalogGroup)
 
 // The errors of the calls on the cluster.

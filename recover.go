@@ -121,7 +121,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // [Status].Err names the hosts that it waits for; to
 // give up more of them, repeat the call with a longer list.
 //
-// A group of which no survivor has any trace is forgotten, so [GroupConfig].InitialVoters creates it again, empty.
+// A group of which no survivor has any trace is forgotten, and only [Host.CreateGroup] or a restore creates it again.
 //
 // If a peer later proves that this disk was rolled back at block level, and the recovery kept some of its groups, all
 // its replicas take new ids to protect those groups, and the recovery must be repeated.
