@@ -11,11 +11,16 @@ exhausted.
 ## Fix
 
 The script finally waits for every pod. It deletes an outdated pod directly while its container waits for a start, since that has no
-vote. Two unready pods that run are still not evicted: the API server cannot tell whether they vote.
+vote.
 
-**Cost.** None.
+The API server cannot tell whether an unready pod that runs still votes, but its host can. So after a refused eviction, the script asks
+`/safe-to-stop` of the unready, outdated pods through the API server's proxy, and deletes the first one that agrees. It does so only while no pod
+terminates, since such a pod still counts as a healthy voter, and while every updated pod is ready, so that a bad image does not spread.
+If no pod agrees, its stop would take a majority or the evidence is missing, and the script waits.
 
-**Test.** `deploy/kubernetes/test-rollout`. Its rollout with two unready pods that run is expected to fail.
+**Cost.** That step needs the right to get `pods/proxy`.
+
+**Test.** `deploy/kubernetes/test-rollout`, which mocks the probe.
 
 ## Rejected
 

@@ -9,5 +9,7 @@
 - **Its regression.** The order of the pods was fixed at the start, so one that crashed later blocked the others' eviction, as a model that
   tested the fix showed. Each attempt now selects its pod.
 - **Cost.** A rollback of one crashing pod waits while another pod is down, since that looks like this bug. The operator deletes that pod.
-- **Limit.** Two old pods that crash at the same time both get the new image, good or bad.
+- **Limit.** Two old pods that crash at the same time both get the new image, good or bad. Replacing only the first does not separate the two runs:
+  (a) the old image is broken, and the new pod stays unready because it needs the second pod for a majority; (b) the new image is broken, and its pod
+  runs but stays unready. The pods' states are equal, and only (a) must replace the second. Its case in the test is expected to fail.
 - **Test.** The cases with `termraft:bad` in `deploy/kubernetes/test-rollout`.
