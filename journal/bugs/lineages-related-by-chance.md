@@ -50,7 +50,8 @@ collision, `TestUpgradedClusterContinuesOnlyItsOwnGroups`, `TestAdjacentCounters
 **The draw.** A catalog that has forgotten the current group rejects its report if its counter follows that of a destroyed one; this effect was
 found by reading the code. Under the rules of protocol version 6, a new lineage therefore avoids the last 250 destroyed ones
 (`TestNewLineageIsUnrelatedToEveryDestroyedOne`). It remains possible, with the data kept, for an id with more destructions, or one that was last
-created before the finalization.
+created before the finalization. `TestNewLineageIsNoRecoveryOfAnyOfHundredsOfDestroyedOnes` is expected to fail. The catalog could compare origins for the lineages
+that it has drawn after a finalization, but its records do not say which those are.
 
 ## Third fix: the database
 

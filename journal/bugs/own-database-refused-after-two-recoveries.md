@@ -9,4 +9,8 @@ release recovered it again. The group stayed down: "the database has applied ind
 **Attempts.** None. That label looks like one of a destroyed group with an adjacent counter, and undoing the check would serve such a group's data.
 The status said "a new group needs empty databases", which invited deleting the only copy. It now says to keep the database.
 
+**The two runs.** After the first recovery has ended, the directory has no trace of the lineage that it replaced. (a) The group's own database is put back. (b) That of
+a destroyed group with an adjacent counter and the same applied index is put back. Both were last written before history tags existed, and both labels have a
+lineage with the previous counter and random other bits. Only (a) may be resumed.
+
 **Test.** `TestDatabaseIsResumedAfterRecoveriesByTwoReleases`, which is expected to fail.

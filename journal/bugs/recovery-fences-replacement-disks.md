@@ -14,6 +14,10 @@ without it. Exempting the latest directory of a host that has had several was tr
 replaced before the loss then served the old group beside the survivor. Asking each directory before it sees its fence was not tried: it needs
 the replaced lineages for ever, and a new step in the peer protocol.
 
+The survivor alone cannot decide: (a) hosts 2 and 3 lose their disks, and the new ones never vote in the group; (b) the disks are replaced in turn while the survivor
+is cut off, and the group promotes both. The survivor meets the new directories only after both replacements, stores no later entry, and gets the same command.
+Only (b) needs the fence.
+
 `TestRecoveryWithTheReportsOfReplacementDisksKeepsTheirVotes` shows the remedy.
 
 **Test.** `TestRecoveryKeepsTheVotesOfStoppedReplacementDisks`, which is expected to fail.

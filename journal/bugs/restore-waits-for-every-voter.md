@@ -16,6 +16,17 @@ host 1, which is cut off. Restores are deterministic, so both have the same byte
 
 `TestRepeatedRestoreWaitsForTheCurrentDirectoryOfAnEarlierWitness` has the run with the outdated copy.
 
+**Which of them a fix can remove.** This is reasoning; none of it was built.
+
+| Case | Run that should serve | Run that must not | Verdict |
+|---|---|---|---|
+| A voter is down | (a) above | (b) above | Impossible. A random id for each restore does not help: only host 1 has seen the earlier ids |
+| A voter runs on a copy | Host 3's directory is copied before its first start | The same copy starts after the original has committed with an earlier restore of host 2, which is restored again, as is host 1 | Impossible. The three running directories have the same content |
+| A voter has lost its disk | Host 2 meets host 1, and is emptied | Host 2 meets host 1, and then commits with a restore of host 3 that had met an earlier restore of host 1. Host 3 is restored again, and host 2 lacks its volume | Open. Hosts 1 and 3 see the same today |
+
+The last needs a random id for each run of `restore`, and a rule that a host serves only once every voter has stored the same list of those ids. Host 1's list would then show
+that host 2 has served with no other restore of host 3. That is a new round in the peer protocol, and new fields in the host state.
+
 **Tests.** `TestRestoredMajorityServesWithoutItsThirdVoter`, `TestRestoredMajorityServesIfOnlyOneHasMetTheThirdVoter` and
 `TestRestoredMajorityServesBesideACopiedVoter` are expected to fail. `TestNewRestoreOfALostVoterEndsTheWaitOfARestore` and
 `TestAdoptionOfACopiedVoterEndsTheWaitOfARestore` follow the steps in the status.

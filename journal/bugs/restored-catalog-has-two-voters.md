@@ -9,4 +9,7 @@
   never starts cannot be declared lost.
 - **Why it is open:** Hosts 3 and 4 must not vote until their check for a repeated restore has ended, and no choice among two hosts survives the
   loss of either. `catalog rebuild` is the runbook for that state.
+- **Rejected on paper:** An automatic rebuild cannot tell the lost disk from a volume that is not mounted, and the rebuilt catalog awaits that volume.
+- **Not built:** A restored directory has no replica of the catalog, so a repeated restore brings back none of its votes, and hosts 3 and 4 could vote in it
+  at once. But `peer.Table.IsVerifying` stops every group, the batched heartbeats and the agent's registration together, and the catalog adds only registered hosts.
 - **Test:** `TestCatalogOfARestoreSurvivesALostDiskWhileAHostIsLate` is expected to fail. It passes if host 1 only restarts.

@@ -31,7 +31,8 @@ messages in both cases. Only the capture needs an operator's mistake, so the hos
 `Peers` then answer for another cluster.
 
 **Cost.** An empty host waits for `members add` if it reaches only one host with data, another of its `Peers` is silent, and the catalog is down or has
-declared that one lost.
+declared that one lost. No fix can remove that wait: the empty host and the sole voter have the same disks and messages in
+`TestEmptiedMemberRejoinsASoleVoterByItself`, which is expected to fail, and in `TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster`.
 
 **Tests.** `test/integration/retired_cluster_test.go`.
 

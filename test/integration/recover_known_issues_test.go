@@ -56,3 +56,33 @@ func TestFormerMemberThatMissedItsRemovalRejoinsARecoveredGroup(t *testing.T) {
 		})
 	})
 }
+
+// Only host 1 keeps the fences, and the new disk of host 2 meets no host that has known its predecessor.
+// See journal/bugs/old-watermark-takes-votes-of-new-disks.md.
+func TestFenceTakesNoVoteFromADiskThatMeetsOnlyLaterHosts(t *testing.T) {
+	knownissue.ExpectFailure(t, "identity resets of the replaced disk", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 5)}, func(c *directoryCluster) {
+			c.stopAllHosts()
+			c.wipeHosts(2, 3, 4, 5)
+			c.expectRecovery(1, nil, listHosts(2, 5), 1, 0)
+			c.startHosts(1, 3, 4, 5)
+			c.waitForVoters(1, 3, 4, 5)
+			time.Sleep(4 * recoveryBound)
+			c.stopHosts(1)
+			c.startHosts(2)
+			time.Sleep(recoveryBound)
+			c.checkError(c.getGroup(3, 1).AddMember(c.newContext(), 2))
+			c.restartHosts(2)
+			c.startHosts(1)
+			time.Sleep(recoveryBound)
+			expectEqual(c.T, "identity resets of the replaced disk", c.hosts[2].Stats().IdentityResets, 0)
+		})
+	})
+}
+
+// See journal/bugs/retired-sole-voter.md.
+func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 2 has not rejoined", func(t *testing.T) {
+		runWithEmptiedNonVoter(t, func(*directoryCluster) {})
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -199,6 +200,20 @@ func TestNewLineageIsUnrelatedToEveryDestroyedOne(t *testing.T) {
 	for random := newRandom(); len(record.DestroyedLineages) < 2000; { // the counters do not run out
 		record.DestroyedLineages = append(record.DestroyedLineages, record.drawLineage(random, Versioning{Rules: Protocol6Rules}))
 	}
+}
+
+// See journal/bugs/lineages-related-by-chance.md.
+func TestNewLineageIsNoRecoveryOfAnyOfHundredsOfDestroyedOnes(t *testing.T) {
+	knownissue.ExpectFailure(t, "counts as the recovery of a destroyed group", func(t *testing.T) {
+		var record GroupRecord
+		for random := rand.New(rand.NewPCG(1, 2)); len(record.DestroyedLineages) < 2*maxAvoidedLineages; {
+			lineage := record.drawLineage(random, Versioning{Rules: CurrentRules})
+			if record.IsRecoveryOfPredecessor(lineage) {
+				t.Fatalf("after %d destructions, lineage %x counts as the recovery of a destroyed group", len(record.DestroyedLineages), lineage)
+			}
+			record.DestroyedLineages = append(record.DestroyedLineages, lineage)
+		}
+	})
 }
 
 func TestReportOfSuccessorOnOtherHostsReplacesLeftoverReplica(t *testing.T) {
