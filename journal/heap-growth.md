@@ -28,3 +28,6 @@ The check then allowed 64 MiB a host. The mean growth of a host was 10 MiB in th
 The cell's runs failed the check mostly for their finished tasks, which stay for ten leases. The check now subtracts the heap of copies of the schedulers, restored
 from snapshots. So it still counts what a scheduler keeps beyond its replicated state, such as [the free slots of its arenas](bugs/scheduler-keeps-its-peak-memory.md).
 A constant for each task was rejected: too low a value leaves the failure, and too high a one hides a leak.
+
+A model that reviewed this planted leaks. The check caught those in the library and in the state machine, but no longer a scheduler that never collects its finished tasks.
+So each replica now follows one finished task at a time, and reports it if it outlasts its retention.

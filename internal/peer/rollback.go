@@ -202,8 +202,7 @@ func (t *Table) IsVerifying() bool {
 func (t *Table) Tick() {
 	own := &t.identity
 	e := t.environment
-	// On a full volume a frame at each tick would use up the reserve, so the states wait for a batch that is due anyway.
-	own.isPeerWriteDue = len(own.dirtyPeers) > 0 && !e.Space.IsFull
+	own.isPeerWriteDue = len(own.dirtyPeers) > 0
 	if e.Now >= max(own.contactDeadline, e.ResumeAt) {
 		own.unverified = slices.DeleteFunc(own.unverified, func(p *Peer) bool {
 			return p.Link.Index >= own.memberLinkCount

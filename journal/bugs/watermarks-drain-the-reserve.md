@@ -5,7 +5,7 @@
   kept writing, and later otherwise. Every write then failed, and `DeleteGroup` never ended.
 - **Cause:** `peer.Table.Tick` makes a write of the peers' watermarks due at every tick, also on a full host. Each may take space from the
   reserve, and releases 64 KiB of slack. A log with many live bytes does not reclaim those frames in time.
-- **Fix:** While the host is full, changed watermarks make no write due. They join any batch that is, so a host that stores entries still stores them.
-- **Cost:** A full host that restarts knows older watermarks of its peers, from the time of its own last write. While it runs it checks them against the latest ones.
-- **Test:** `TestFullHostKeepsItsReserveForDeleteGroup`, beside a program that keeps writing.
+- **A fix that was undone:** While the host was full, changed watermarks made no write due. A model that tested it then lost 100 of 162 committed commands, in 4 of 4 runs.
+  The full host lacked those entries, and after its restart also the watermark that shows a peer's rollback.
+- **Test:** `TestFullHostKeepsItsReserveForDeleteGroup`, beside a program that keeps writing, is expected to fail. `TestFullHostRemainsAWitnessAfterItsRestart` shows that loss.
 - **Rejected on paper:** Storing them rarely, which only postpones the end of the reserve. Stopping at its last quarter spends the part that appended commands need.

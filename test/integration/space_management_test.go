@@ -9,24 +9,28 @@ import (
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
-// See journal/bugs/watermarks-drain-the-reserve.md. Another program takes each byte that host 3 releases.
-func TestFullHostKeepsItsReserveForDeleteGroup(t *testing.T) {
-	runCluster(t, options{groupCount: 2}, func(t *testing.T, c *fixture) {
-		c.limitVolumes()
-		c.waitForLeaders()
-		c.setLeader(1)
-		c.SetLeader(2, 1)
-		host := c.GetHost(3)
-		for endAt := time.Now().Add(90 * time.Second); time.Now().Before(endAt) && host.Stats().DiskErr == nil; {
-			c.takeFreeSpace(3)
-			c.commit(1, 0)
-			time.Sleep(electionTimeout / 10)
-		}
-		err := host.DeleteGroup(newTimeout(t, 3*callBound), 2)
-		if diskErr := host.Stats().DiskErr; err != nil && errors.Is(diskErr, syscall.ENOSPC) {
-			t.Fatalf("DeleteGroup has failed on the host without a reserve: %v; DiskErr is %v", err, diskErr)
-		}
-		requireNoError(t, err)
+// See journal/bugs/watermarks-drain-the-reserve.md.
+func TestFullHostRemainsAWitnessAfterItsRestart(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.disks[2].(*vfs.Memory).SetCapacity(volumeBytes)
+		time.Sleep(recoveryBound)
+		file, err := c.disks[2].Create(foreignPath)
+		c.checkError(err)
+		expectError(c.T, vfs.ExtendFile(file, 0, volumeBytes), syscall.ENOSPC)
+		c.checkError(errors.Join(file.Sync(), file.Close()))
+		c.waitWithin(recoveryBound, "host 2 is full", func() bool { return c.hosts[2].Stats().DiskFull })
+		time.Sleep(recoveryBound)
+		image := c.cloneDisk(3)
+		c.commitCommand(1, 1, "second")
+		time.Sleep(electionTimeout)
+		witness := c.cloneDisk(2)
+		c.stopAllHosts()
+		c.checkError(witness.Remove(foreignPath))
+		c.disks[2], c.disks[3] = witness, image
+		c.startHosts(2, 3)
+		c.expectNoAnswers(1, 2, 3)
+		c.startHosts(1)
+		c.waitForCommands(3, 1, "first", "second")
 	})
 }
 

@@ -28,6 +28,9 @@ type RecordingMachine struct {
 	memoryStore *objects.MemoryStore
 	// reportViolation is called for a finish whose result contradicts the task's assignment, and for a damaged object.
 	reportViolation ViolationFunc
+	// sampledTask is a finished task that the scheduler must have collected at the lease clock collectionClock.
+	sampledTask     string
+	collectionClock uint64
 }
 
 // WrapStateMachine returns a state machine of group that records every entry and snapshot of inner in replica.
@@ -81,6 +84,7 @@ func (m *RecordingMachine) ApplyToScheduler(entry termraft.Entry) (scheduler.Cod
 	record := history.Entry{Index: entry.Index, Term: entry.Term, Checksum: history.Checksum(data)}
 	command, err := scheduler.DecodeCommand(entry.Data)
 	code := m.applyAndCheck(entry, &command)
+	m.checkCollection(&command, code)
 	if err == nil && code != scheduler.CodeStaleLeaseClock {
 		record.RequestID, record.JobTerm = extractRequestID(&command, data), command.JobTerm
 	}
@@ -105,6 +109,21 @@ func (m *RecordingMachine) applyAndCheck(entry termraft.Entry, command *schedule
 			entry.Index, command.Task, command.Worker, command.Attempt, code, task.Worker, task.Attempt))
 	}
 	return code
+}
+
+// checkCollection follows one finished task at a time. The check of the heap leaves tasks out, so it would miss their leak.
+func (m *RecordingMachine) checkCollection(command *scheduler.Command, code scheduler.Code) {
+	const ticksPerLease = 8
+	switch {
+	case m.sampledTask == "" && command.Kind == scheduler.FinishTask && code == scheduler.CodeOK:
+		m.sampledTask = string(command.Task)
+		m.collectionClock = m.Scheduler.GetSummary().LeaseClock + scheduler.FinishedTaskRetention*ticksPerLease + 1
+	case m.sampledTask != "" && command.Kind == scheduler.AdvanceLeaseClock && m.Scheduler.GetSummary().LeaseClock >= m.collectionClock:
+		if task, _ := m.Scheduler.GetTask(m.sampledTask); task.State == scheduler.TaskFinished {
+			m.reportViolation(schedulerViolation, fmt.Sprintf("group id %d keeps the finished task %s after its retention", m.group, task.ID))
+		}
+		m.sampledTask = ""
+	}
 }
 
 // ApplyBatch implements termraft.BatchApplier, as the scheduler's own state machine does. Neither the record nor the
