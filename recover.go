@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lorimer-scheduling/termraft/internal/offline"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
@@ -24,6 +25,8 @@ type RecoveryOptions struct {
 	// UsedTerm and TrustClock are as in [RestoreOptions]. [RecoverDataDir] needs one of them to change a replica.
 	UsedTerm   uint64
 	TrustClock bool
+	// AllowLargeTerm is that of [RestoreOptions].
+	AllowLargeTerm bool
 	// AcceptLoss lists the groups that may continue without entries that a survivor stores, but cannot serve: its snapshot
 	// or log is damaged, its state has diverged, or its database is lost. Any other such group is refused.
 	AcceptLoss []GroupID
@@ -97,9 +100,16 @@ func (p *RecoveryPlan) CountActions(action RecoveryAction) int {
 	return count
 }
 
+func (o *RecoveryOptions) buildPlan() (*offline.Plan, error) {
+	if err := storage.CheckUsedTermSize(o.UsedTerm, o.AllowLargeTerm); err != nil {
+		return nil, err
+	}
+	return offline.PlanRecovery(convertRecoveryOptions(o))
+}
+
 // PlanRecovery returns what [RecoverDataDir] would do. It changes nothing.
 func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
-	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
+	plan, err := options.buildPlan()
 	if err == nil {
 		err = plan.CheckRefusals()
 	}
@@ -126,7 +136,7 @@ func PlanRecovery(options RecoveryOptions) (RecoveryPlan, error) {
 // If a peer later proves that this disk was rolled back at block level, and the recovery kept some of its groups, all
 // its replicas take new ids to protect those groups, and the recovery must be repeated.
 func RecoverDataDir(options RecoveryOptions) (RecoveryPlan, error) {
-	plan, err := offline.PlanRecovery(convertRecoveryOptions(&options))
+	plan, err := options.buildPlan()
 	if err == nil {
 		err = cmp.Or(plan.Execute(), plan.CheckRefusals())
 	}

@@ -29,6 +29,9 @@ type RestoreOptions struct {
 	// TrustClock states that no earlier restore or recovery had a clock or a UsedTerm that is ahead of this machine's
 	// clock. Either it or UsedTerm is required.
 	TrustClock bool
+	// AllowLargeTerm accepts a UsedTerm above 2^52. All later terms, and the scheduler's attempts, may then exceed the
+	// 53 bits of a JSON number.
+	AllowLargeTerm bool
 	// FS is the filesystem of DataDir. The default is [vfs.OS].
 	FS vfs.FS
 }
@@ -45,7 +48,9 @@ type RestoreOptions struct {
 // The directory gets all groups or none. It stays empty if a backup is truncated or damaged. After a crash or a disk
 // error, delete it and call again. Do not restore a host of a cluster that has run: start it with an empty directory.
 func RestoreDataDir(options RestoreOptions, backups ...io.Reader) ([]BackupGroup, error) {
-	if err := storage.RequireTermBound(options.UsedTerm, options.TrustClock); err != nil {
+	err := cmp.Or(
+		storage.RequireTermBound(options.UsedTerm, options.TrustClock), storage.CheckUsedTermSize(options.UsedTerm, options.AllowLargeTerm))
+	if err != nil {
 		return nil, wrapError(err, "restore into %q", options.DataDir)
 	}
 	log := host.NewLogOptions(cmp.Or(options.FS, vfs.OS()), options.DataDir)

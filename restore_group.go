@@ -22,6 +22,8 @@ type GroupRestoreOptions struct {
 	// UsedTerm and TrustClock are those of [RestoreOptions]. Without either, the call fails with [ErrInvalidChange].
 	UsedTerm   uint64
 	TrustClock bool
+	// AllowLargeTerm is that of [RestoreOptions].
+	AllowLargeTerm bool
 	// AllowOtherCluster accepts a backup of another cluster, such as the one before a restore or an earlier initialization.
 	AllowOtherCluster bool
 	// SkippedHosts is that of [GroupCreationOptions].
@@ -48,7 +50,9 @@ func (h *Host) RestoreGroup(
 	if err = errors.Join(checkGroupID(id), checkVoters("GroupRestoreOptions.Voters", options.Voters)); err != nil {
 		return BackupGroup{}, err
 	}
-	if err = storage.RequireTermBound(options.UsedTerm, options.TrustClock); err != nil {
+	err = errors.Join(
+		storage.RequireTermBound(options.UsedTerm, options.TrustClock), storage.CheckUsedTermSize(options.UsedTerm, options.AllowLargeTerm))
+	if err != nil {
 		return BackupGroup{}, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	staged, err := h.core.StageGroup(ctx, backup, wire.GroupID(id), options.LastIndex, options.AllowOtherCluster)

@@ -36,10 +36,10 @@ func (h *handler) serveGroupRestore(writer http.ResponseWriter, request *http.Re
 	withoutBody.Body = http.NoBody
 	withoutBody.ContentLength = 0
 	p := parseParameters(withoutBody, "group", "voters", "last_index", "used_term", "trust_clock", "allow_other_cluster",
-		"skip_hosts", "timeout")
+		"allow_large_term", "skip_hosts", "timeout")
 	id := p.getRequiredGroup()
 	options := termraft.GroupRestoreOptions{LastIndex: p.getUint("last_index", 0), UsedTerm: p.getUint("used_term", 0)}
-	options.TrustClock = p.getBool("trust_clock")
+	options.TrustClock, options.AllowLargeTerm = p.getBool("trust_clock"), p.getBool("allow_large_term")
 	options.AllowOtherCluster = p.getBool("allow_other_cluster")
 	options.Voters, options.SkippedHosts = p.getOptionalHosts("voters"), p.getOptionalHosts("skip_hosts")
 	timeout := p.getTimeout(time.Hour)

@@ -16,13 +16,14 @@ import (
 
 type recoverFlags struct {
 	offlineFlags
-	lostHosts   []termraft.HostID
-	acceptLoss  []termraft.GroupID
-	finalize    bool
-	reportPaths []string
-	usedTerm    uint64
-	trustClock  bool
-	isConfirmed bool
+	lostHosts      []termraft.HostID
+	acceptLoss     []termraft.GroupID
+	finalize       bool
+	reportPaths    []string
+	usedTerm       uint64
+	trustClock     bool
+	allowLargeTerm bool
+	isConfirmed    bool
 
 	skippedHosts []termraft.HostID
 }
@@ -67,7 +68,7 @@ Exit codes: 0 the plan is stored or there is nothing to do, 1 error or a refused
 	flags.StringArrayVar(&f.reportPaths, "report", nil,
 		"`file` from \"termraft inspect --json\"; repeat for every survivor, this one included")
 	addSkipHostsFlag(command, &f.skippedHosts)
-	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
+	addTermBoundFlags(command, &f.usedTerm, &f.trustClock, &f.allowLargeTerm)
 	flags.Var(newDecimalListValue(&f.acceptLoss), "accept-loss",
 		"`IDs` of the refused groups that may continue without a survivor's later entries; the catalog is 0")
 	flags.BoolVar(&f.finalize, "finalize", false, "finalize the upgrade, which several survivors of one group need")
@@ -85,7 +86,8 @@ stop it too, pass its report, and omit it from --lost.`
 func runRecover(command *cobra.Command, flags *recoverFlags) error {
 	options := termraft.RecoveryOptions{
 		DataDir: flags.dataDirectory, LostHosts: flags.lostHosts, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
-		Reports: make([]termraft.DataDirReport, len(flags.reportPaths)), AcceptLoss: flags.acceptLoss, FinalizeUpgrade: flags.finalize,
+		AllowLargeTerm: flags.allowLargeTerm,
+		Reports:        make([]termraft.DataDirReport, len(flags.reportPaths)), AcceptLoss: flags.acceptLoss, FinalizeUpgrade: flags.finalize,
 		SkippedHosts: flags.skippedHosts,
 	}
 	for i, path := range flags.reportPaths {

@@ -20,6 +20,7 @@ type restoreFlags struct {
 	hostID, usedTerm         uint64
 	voters                   []termraft.HostID
 	verifyOnly, trustClock   bool
+	allowLargeTerm           bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -52,7 +53,7 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	flags.Var(newDecimalValue(&f.hostID, 0), "id", "this host's ID in the new cluster")
 	flags.Var(newDecimalListValue(&f.voters), "voters",
 		"host `IDs` that become every group's voters, instead of the backup's")
-	addTermBoundFlags(command, &f.usedTerm, &f.trustClock)
+	addTermBoundFlags(command, &f.usedTerm, &f.trustClock, &f.allowLargeTerm)
 	flags.BoolVar(&f.verifyOnly, "verify", false, "only verify and describe the backups")
 	command.MarkFlagsRequiredTogether("data-dir", "cluster-id", "id")
 	command.MarkFlagsOneRequired("data-dir", "verify")
@@ -60,11 +61,13 @@ Exit codes: 0 done, 1 error, 4 the directory is in use.`,
 	return command
 }
 
-func addTermBoundFlags(command *cobra.Command, usedTerm *uint64, trustClock *bool) {
+func addTermBoundFlags(command *cobra.Command, usedTerm *uint64, trustClock, allowLargeTerm *bool) {
 	command.Flags().Var(newDecimalValue(usedTerm, 0), "used-term",
 		"highest `term` in use as a fencing token; the new terms exceed it, whatever the clock says")
 	command.Flags().BoolVar(trustClock, "trust-clock", false,
 		"instead of --used-term: no earlier restore or recovery had a clock or a --used-term ahead of this clock")
+	command.Flags().BoolVar(allowLargeTerm, "allow-large-term", false,
+		"accept a --used-term above 2^52, although later terms and attempts may not fit in a JSON number")
 }
 
 // openBackup opens the file at path, or standard input for "-".
@@ -90,7 +93,7 @@ func runRestore(command *cobra.Command, flags *restoreFlags, paths []string) err
 	}
 	groups, err := termraft.RestoreDataDir(termraft.RestoreOptions{
 		DataDir: flags.dataDirectory, ClusterID: flags.clusterID, HostID: termraft.HostID(flags.hostID),
-		Voters: flags.voters, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock,
+		Voters: flags.voters, UsedTerm: flags.usedTerm, TrustClock: flags.trustClock, AllowLargeTerm: flags.allowLargeTerm,
 	}, backups...)
 	if err != nil {
 		return err

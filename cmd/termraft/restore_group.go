@@ -43,7 +43,7 @@ After an interruption, repeat the command with the same --address and --voters.
 	flags.Var(newDecimalValue(&f.LastIndex, 0), "last-index", "drop the backup's entries after this `index`")
 	flags.BoolVar(&f.AllowOtherCluster, "allow-other-cluster", false, "accept a backup of another cluster")
 	addSkipHostsFlag(command, &f.SkippedHosts)
-	addTermBoundFlags(command, &f.UsedTerm, &f.TrustClock)
+	addTermBoundFlags(command, &f.UsedTerm, &f.TrustClock, &f.AllowLargeTerm)
 	return command
 }
 
@@ -69,6 +69,9 @@ func runRestoreGroup(command *cobra.Command, flags *restoreGroupFlags, idText, p
 	addSkipHostsParameter(query, flags.SkippedHosts)
 	if flags.TrustClock {
 		query.Set("trust_clock", "true")
+	}
+	if flags.AllowLargeTerm {
+		query.Set("allow_large_term", "true")
 	}
 	if flags.AllowOtherCluster {
 		query.Set("allow_other_cluster", "true") // a host of an earlier release refuses the parameter

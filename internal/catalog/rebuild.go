@@ -235,7 +235,7 @@ func (a *Agent) hasUnannouncedCatalog() bool {
 func (a *Agent) beginCatalogLog(lineageCounter uint64, voters []wire.Member) (lineage uint64) {
 	lineage = wire.MakeLineage(lineageCounter, a.config.Random.Uint64())
 	a.environment.PostEvent(loop.StoreFirstEntry{ID: wire.CatalogGroup, Membership: &wire.Membership{
-		Position: wire.Position{Index: 1, Term: 1}, Voters: voters, Lineage: lineage,
+		Position: wire.Position{Index: 1, Term: a.getFirstCatalogTerm()}, Voters: voters, Lineage: lineage,
 	}})
 	return lineage
 }

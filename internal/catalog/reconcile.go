@@ -225,7 +225,7 @@ func (a *Agent) findMissingEnrollment(r *replica) *catalogstate.Enrollment {
 		enrollment.VoterCount = r.summary.Group.VoterCount
 	}
 	now := a.environment.GetUnixMicroseconds()
-	enrollment.MinTerm = a.stored.TermBound.GetMinTerm(now)
+	enrollment.MinTerm = a.getMinGroupTerm(now)
 	if catalogstate.NeedsReconstruction(a.stored.Catalog.Lineage) {
 		enrollment.MinTerm = max(enrollment.MinTerm, now, r.summary.EmptyTerm+storage.RecoveryIncrement)
 	}

@@ -20,6 +20,26 @@ func (a *Agent) raiseTermBound(bound identity.TermBound) {
 	}
 }
 
+// getMinGroupTerm returns the least first term of a group at the Unix time now, in microseconds. A run of release 0.5.0 deletes
+// the TermBound, but keeps the catalog's term, which has that bound if it is ahead of the clock.
+func (a *Agent) getMinGroupTerm(now uint64) uint64 {
+	minTerm := a.stored.TermBound.GetMinTerm(now)
+	if a.stored.Catalog.Term > now {
+		return max(minTerm, a.stored.Catalog.Term)
+	}
+	return minTerm
+}
+
+// getFirstCatalogTerm returns the term in which a catalog begins. See getMinGroupTerm. One that replaces another begins at 1,
+// because a jump from that one's term would look like its recovery.
+func (a *Agent) getFirstCatalogTerm() uint64 {
+	now := a.environment.GetUnixMicroseconds()
+	if minTerm := a.getMinGroupTerm(now); minTerm > now && a.stored.Catalog.Term == 0 {
+		return minTerm
+	}
+	return 1
+}
+
 func (a *Agent) raiseRestoredTermBound(bound identity.TermBound) {
 	if bound.Supersedes(a.stored.RestoredTermBound) {
 		a.registry.Update(func(content *identity.Content) { content.RestoredTermBound = bound })

@@ -15,7 +15,19 @@ const (
 	maxClockSkew = time.Minute
 	// maxUsedTerm leaves room for arithmetic.
 	maxUsedTerm = 1 << 62
+	// maxPortableTerm leaves room for over a century of the clock below 2^53, the limit of the integers in a float64.
+	maxPortableTerm = 1 << 52
 )
+
+// CheckUsedTermSize refuses a usedTerm whose successors a JSON parser may round, unless allowLargeTerm is set. Terms never
+// fall again, and the scheduler's attempts derive from them.
+func CheckUsedTermSize(usedTerm uint64, allowLargeTerm bool) error {
+	if usedTerm <= maxPortableTerm || allowLargeTerm {
+		return nil
+	}
+	return fmt.Errorf("UsedTerm is %d, expected at most %d, since later terms and the scheduler's attempts must fit in the 53 bits "+
+		"of a JSON number; if such a term is already in use, set AllowLargeTerm (--allow-large-term)", usedTerm, uint64(maxPortableTerm))
+}
 
 // RequireTermBound fails unless the operator has said what bounds the terms in use: usedTerm, or with trustClock the clock.
 // No stored data shows whether another machine, with a clock that was ahead, has continued the same history.

@@ -21,4 +21,9 @@ to create a group end in enrollments: `InitialVoters`, `groups create`, `restore
 **Cost.** About 60 bytes in the registry and in each message between agents, only in a cluster that was restored or recovered.
 No catalog command changes. Release 0.5.0 ignores the bound, so a group whose initial voters all run it still begins at the clock.
 
+**A rollback of the release.** Release 0.5.0 rewrites the registry without the bound, but keeps the catalog's membership with its term. `recover` gives that the
+used term if it recovers the catalog, and the first catalog of a restored cluster now begins at the bound. Each enrollment also offers that term, while it is ahead
+of the clock. It does not advance, so it [cannot become a permanent lead](backup-omits-destroyed-terms.md). A rebuilt catalog still begins at term 1, because `recover` takes a jump for a recovery.
+The bound is still lost if `recover` has left the catalog alone, or the catalog has been rebuilt since.
+
 **Tests.** `test/integration/term_bound_test.go`.

@@ -2,17 +2,13 @@ package termraft_test
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/storage"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
-	"github.com/lorimer-scheduling/termraft/internal/wal"
-	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
 // Each test shows a known issue that loses data or gives a wrong answer. See journal/remaining-losses.md.
@@ -181,29 +177,6 @@ func TestRestoreExceedsTheTermsOfRecreationsAfterTheBackup(t *testing.T) {
 		runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
 			backup := c.takeBackup(1, termraft.BackupOptions{})
 			c.expectRestoredSuccessorAbove(backup, c.recreateGroup())
-		})
-	})
-}
-
-// Release 0.5.0 writes the registry without the fields that it does not know.
-func TestUsedTermOfARecoveryOutlastsARollbackOfTheRelease(t *testing.T) {
-	knownissue.ExpectFailure(t, "group 2 has term", func(t *testing.T) {
-		runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
-			usedTerm := getTermAheadOfClock()
-			c.usesCallback = true
-			c.recoverFirstHost(usedTerm)
-			c.stopAllHosts()
-			for _, host := range c.hostIDs {
-				options := wal.Options{FS: c.disks[host], Directory: c.getDataDir(host), Random: rand.New(rand.NewPCG(1, 1))}
-				c.checkError(storage.UpdateHostState(options, func(stored *wire.StoredHost) error {
-					stored.State.Registry = bytes.ReplaceAll(stored.State.Registry, []byte(`"term_bound"`), []byte(`"unknown"`))
-					return nil
-				}))
-			}
-			c.startHosts(c.hostIDs...)
-			c.waitForVoters(c.hostIDs...)
-			c.createGroup(2, 2, 2, 3)
-			c.expectGroupTermAbove(2, 2, usedTerm)
 		})
 	})
 }

@@ -2,10 +2,16 @@ package termraft_test
 
 import (
 	"bytes"
+	"cmp"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/storage"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // getTermAheadOfClock returns a term like those after a restore on a machine whose clock was a day ahead.
@@ -170,5 +176,73 @@ func TestRestoreExceedsTheTermsOfADestroyedGroup(t *testing.T) {
 	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
 		usedTerm := c.recreateGroup()
 		c.expectRestoredSuccessorAbove(c.takeBackup(1, termraft.BackupOptions{}), usedTerm)
+	})
+}
+
+// restartWithoutTermBounds gives all hosts the registry that a run of release 0.5.0 leaves, without the fields that it does not know.
+func (c *directoryCluster) restartWithoutTermBounds() {
+	c.stopAllHosts()
+	for _, host := range c.hostIDs {
+		options := wal.Options{FS: cmp.Or(c.disks[host], vfs.OS()), Directory: c.getDataDir(host), Random: rand.New(rand.NewPCG(1, 1))}
+		c.checkError(storage.UpdateHostState(options, func(stored *wire.StoredHost) error {
+			stored.State.Registry = bytes.ReplaceAll(stored.State.Registry, []byte(`"term_bound"`), []byte(`"unknown"`))
+			return nil
+		}))
+	}
+	c.startHosts(c.hostIDs...)
+	c.waitForVoters(c.hostIDs...)
+}
+
+func TestUsedTermOfARecoveryOutlastsARollbackOfTheRelease(t *testing.T) {
+	runDeployment(t, 3, placement{1: {1, 2, 3}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		c.usesCallback = true
+		c.recoverFirstHost(usedTerm)
+		c.restartWithoutTermBounds()
+		c.createGroup(2, 2, 2, 3)
+		c.expectGroupTermAbove(2, 2, usedTerm)
+	})
+}
+
+func TestUsedTermOfARestoreOutlastsARollbackOfTheRelease(t *testing.T) {
+	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
+		usedTerm := getTermAheadOfClock()
+		restored, err := restoreWithUsedTerm(c.T, "restored", c.takeBackup(1, termraft.BackupOptions{}), usedTerm)
+		c.checkError(err)
+		restored.usesCallback = true
+		restored.startHosts(1)
+		restored.waitForVoters(1)
+		time.Sleep(recoveryBound)
+		restored.restartWithoutTermBounds()
+		restored.createGroup(1, 2, 1)
+		restored.expectGroupTermAbove(1, 2, usedTerm)
+	})
+}
+
+func TestUsedTermAbove52BitsNeedsAllowLargeTerm(t *testing.T) {
+	runDeployment(t, 1, placement{1: {1}}, func(c *directoryCluster) {
+		const usedTerm, remedy = 1<<52 + 1, "--allow-large-term"
+		backup := c.takeBackup(1, termraft.BackupOptions{})
+		_, err := restoreWithUsedTerm(c.T, "refused", backup, usedTerm)
+		expectMessage(c.T, err, remedy)
+		_, err = restoreWithUsedTerm(c.T, "accepted", backup, usedTerm-1)
+		c.checkError(err)
+
+		c.usesCallback = true
+		c.stopHosts(1)
+		recovery := termraft.RecoveryOptions{DataDir: c.getDataDir(1), FS: c.disks[1], LostHosts: []hostID{2}, UsedTerm: usedTerm}
+		expectMessage(c.T, getError(termraft.PlanRecovery(recovery)), remedy)
+		expectMessage(c.T, getError(termraft.RecoverDataDir(recovery)), remedy)
+		c.startHosts(1)
+		c.waitForVoters(1)
+
+		c.checkError(c.hosts[1].DestroyGroup(c.newContext(), 1))
+		options := termraft.GroupRestoreOptions{UsedTerm: usedTerm}
+		_, err = c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), options)
+		expectError(c.T, err, termraft.ErrInvalidChange)
+		expectMessage(c.T, err, remedy)
+		options.AllowLargeTerm = true
+		c.checkError(getError(c.hosts[1].RestoreGroup(c.newContext(), 1, bytes.NewReader(backup), options)))
+		c.expectGroupTermAbove(1, 1, usedTerm)
 	})
 }
