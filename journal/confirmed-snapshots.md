@@ -73,7 +73,7 @@ never catches up, and one more crash stalls a healthy majority.
 
 ## What remains
 
-- An unconfirmed copy serves like its source until another voter objects, and in a dispute all replicas keep serving.
+- An unconfirmed copy serves like its source until another voter objects. [A disputed replica refuses calls.](bugs/disputed-replicas-keep-serving.md)
 - A voter that has seen no dispute, and whose entries no replica has kept, takes an unconfirmed snapshot. If that happens to every
   voter, no correct state is left to object.
 - A disputed leader without a confirmed snapshot sends none, even after its objector has failed.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
@@ -122,6 +123,25 @@ func TestDatabaseOfACopyIsRefusedAfterManyTermsWithoutACommand(t *testing.T) {
 			c.runTagged(own, "last")
 			expectEqual(t, "commands", fmt.Sprint(own[0].getCommands()), fmt.Sprint(slices.Concat([]string{"first"}, commands, []string{"last"})))
 			expectEqual(t, "restore count", own[0].restoreCount.Load(), 0)
+		})
+	})
+}
+
+// Release 0.5.0 records no tag in a checkpoint.
+func TestDatabaseOfACopyIsRefusedBesideACheckpointOfAnEarlierRelease(t *testing.T) {
+	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
+		runDeployment(t, 1, nil, func(c *directoryCluster) {
+			_, own, foreign := c.runDrillOnAnImage(1)
+			c.runIdleTerms(own, 1+forgottenTermCount)
+			log, stored, err := wal.Open(wal.Options{FS: c.disks[1], Directory: c.getDataDir(1), Random: rand.New(rand.NewPCG(1, 1))})
+			c.checkError(err)
+			snapshot, inline, err := log.ReadSnapshot(databaseGroup)
+			c.checkError(err)
+			snapshot.DatabaseTagID = 0
+			var batch wal.Batch
+			batch.PutSnapshot(databaseGroup, snapshot, inline, false, stored.Groups[len(stored.Groups)-1].SnapshotStarts...)
+			c.checkError(errors.Join(log.Write(&batch), log.Close()))
+			c.expectRefusedDatabase(foreign[0], "another copy of this cluster")
 		})
 	})
 }
