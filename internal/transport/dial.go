@@ -46,14 +46,31 @@ type addressDialer struct {
 	avoidsLoss bool
 }
 
+// maxTimeoutDoublingCount bounds getDialTimeout.
+const maxTimeoutDoublingCount = 4
+
+// getDialTimeout bounds a dial that has connected. It doubles with each failure, unless the host is a group peer: thousands of
+// hosts may wait in the accept queue of a seed, which would otherwise find only connections that they have abandoned.
+func (t *Transport) getDialTimeout(id wire.HostID) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	timeout := t.config.getHandshakeTimeout()
+	if p := t.peers[id]; p != nil && !p.isGroupPeer {
+		timeout <<= min(p.dials.failureCount, maxTimeoutDoublingCount)
+	}
+	return timeout
+}
+
 // dialWithProbes returns the first connection to complete its handshake. The first attempt has a long timeout, for a
 // slow link or a busy machine. But if the network was cut, that attempt sits in TCP's retransmission backoff, so a
 // series of short attempts, the probes, runs beside it. Only a group peer gets those: any other host that answers
 // slowly may be a catalog member for which a thousand hosts wait.
 func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 	t := d.transport
-	ctx, cancel := context.WithTimeout(ctx, t.config.getHandshakeTimeout())
+	ctx, cancel := context.WithTimeout(ctx, t.getDialTimeout(d.peer))
 	defer cancel()
+	connectCtx, cancelConnect := context.WithTimeout(ctx, t.config.getHandshakeTimeout())
+	defer cancelConnect()
 	// Nothing waits for the slower attempt, since Config.Dial may ignore ctx.
 	first := make(chan dialResult, 1)
 	var hasResult atomic.Bool
@@ -72,7 +89,7 @@ func (d *addressDialer) dialWithProbes(ctx context.Context) dialResult {
 			}
 		}
 	})
-	t.goroutines.Go(func() { submitResult(d.dialOnce(ctx, ctx)) })
+	t.goroutines.Go(func() { submitResult(d.dialOnce(ctx, connectCtx)) })
 	return <-first
 }
 
