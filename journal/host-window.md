@@ -26,6 +26,8 @@ In virtual time, with three hosts, 200 groups and disks of 8 MiB/s.
 | Any commit frees all earlier room | Small entries overtake those of 512 KiB. In some runs a host dispatched seconds of work | Large entries have a queue of their own |
 | Grow only in proportion to the target latency | A burst on syncs of 200 ms needed too many rounds, and was partly refused | The gain leaves out the fixed latency, as a group's does |
 | Take that from the estimate of the syncs | One small write that had waited for the disk raised it above a large entry's latency, and the window grew 64-fold, in 6 of 100 runs | It is at most the latency of a recent commit with under 32 KiB ahead |
+| A least window of 384 KiB at any latency | With round trips of 300 ms, a load of 16 MiB/s that began at once lost half of its first second. With syncs of 150 ms, a third stayed refused | The least window grows with the round trip and the sync time |
+| Start the intake limit only above the target latency | A full link raises the round trip, and so the target. The limit came late, and 2 of 16 runs had timeouts | It starts halfway between the base and the target |
 
 ## Result
 
@@ -46,6 +48,8 @@ With 128 bytes, 300 groups and hosts that are short of CPU time, in alternating 
 ## Cost
 
 - An attempt has 16 more bytes. Each dispatch and each commit makes a few more additions and comparisons.
-- A host that has committed nothing for an ET dispatches 384 KiB in its first round trip, however many groups have calls.
+- A host that has committed nothing for an ET dispatches only its least window in its first round trip, however many groups have calls.
 - A large proposal can wait up to ET/2 behind large ones that will never commit, unless an election ends those first.
+- Entries of 512 KiB at 16 MiB/s, with a round trip of 50 ms, commit about 10 of 34 a second from the start. Before, all committed in the first second, and 5 from the
+  fourth on. The slow start of the bulk lane's connections probably looks like a queue; that was not traced.
 - The groups' own `hostLimitBytes` and the ceiling stay. The host's window might replace both; that was not tried.

@@ -56,10 +56,12 @@ func (h *HostLoad) getWindowLimit(now, electionTimeout time.Duration) int {
 	if h.commits.limitBytes != 0 {
 		return h.commits.limitBytes
 	}
+	// The least window stands for one bandwidth, so it grows with the latency of the links and syncs.
+	minBytes := int(minIntakeBytes * (1 + float64(h.BaseLatency)/float64(commitQueueWeight*electionTimeout/queueingDelayDivisor)))
 	if w := &h.window; now-w.committedAt <= electionTimeout {
-		return max(w.current.capacityBytes, w.previous.capacityBytes, minIntakeBytes)
+		return max(w.current.capacityBytes, w.previous.capacityBytes, minBytes)
 	}
-	return minIntakeBytes
+	return minBytes
 }
 
 // GetRoom returns the bytes by which the host's window is not full. If that is positive, a proposal of any size may be

@@ -36,9 +36,11 @@ type HostLoad struct {
 	LogBytes int
 	// HasWaitingGroups says that proposals wait for room in the host's window.
 	HasWaitingGroups bool
-	window           hostWindow
-	ceiling          ceiling
-	commits          commitQueue
+	// BaseLatency estimates the time that a forwarded proposal needs without a queue, also before any has committed.
+	BaseLatency time.Duration
+	window      hostWindow
+	ceiling     ceiling
+	commits     commitQueue
 }
 
 // Usage is the size of the proposals in flight, in one window and in all windows of its host.

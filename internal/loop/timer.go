@@ -138,6 +138,7 @@ func (l *Loop) tick() {
 	l.dropStaleReads()
 	e.TickBatches()
 	l.tickReadQueries()
+	l.calls.UpdateBaseLatency()
 	l.restartHousekeeping()
 	e.TickSharedLinks()
 	l.expireSlots()

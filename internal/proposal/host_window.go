@@ -76,3 +76,9 @@ func (h *Host) GrantTurns() bool {
 	})
 	return len(h.turns.granted) > 0
 }
+
+// UpdateBaseLatency follows each sample of the Monitor. A forwarded proposal takes two round trips, and can just miss a write
+// on its leader and on a follower.
+func (h *Host) UpdateBaseLatency() {
+	h.Load.BaseLatency = min(2*h.Monitor.GetSample().BaseRoundTrip+3*h.Monitor.GetSyncTime(), h.Environment.ElectionTimeout)
+}

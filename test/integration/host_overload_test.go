@@ -170,6 +170,17 @@ func TestLatencyWithoutAQueueIsNoOverload(t *testing.T) {
 	}
 }
 
+// Each host needs over 2 MiB in flight, and has seen no commit before.
+func TestLoadThatBeginsAtOnceOnLongLinksIsNoOverload(t *testing.T) {
+	runCluster(t, options{groupCount: floodGroupCount, configure: addDelay(150 * time.Millisecond)}, func(t *testing.T, c *fixture) {
+		c.waitForAllLeaders()
+		l := c.newLoad()
+		stream := l.addStream(callStream{250, floodEntryBytes, termraft.PriorityNormal, 1, floodGroupCount}, 3)
+		l.stop()
+		stream.expectCommits(t, "ordinary", 0, 95)
+	})
+}
+
 func TestIdleHostAdmitsABurstAfterOneSlowSync(t *testing.T) {
 	const groupCount, burstCount = 30, 3000
 	runCluster(t, options{groupCount: groupCount}, func(t *testing.T, c *fixture) {
