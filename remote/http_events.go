@@ -94,7 +94,9 @@ func (s *eventStream) sendEvents(ctx context.Context, cursor termraft.Cursor) er
 			}
 			hasEvents = len(events) > 0
 		case <-heartbeats.C:
-			if err = s.checkDecommission(); err == nil && !watcher.HasUnreadState() {
+			isListing := watcher.HasUnreadState() ||
+				watcher.GetCursor() == (termraft.Cursor{}) && time.Since(advancedAt) < s.server.electionTimeout
+			if err = s.checkDecommission(); err == nil && !isListing {
 				if err = s.server.sharedBarriers.checkFreshness(ctx, s.group, s.server.electionTimeout); watcher.HasUnreadState() {
 					err = nil // its own listing may have delayed the barrier
 				}

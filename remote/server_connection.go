@@ -32,6 +32,8 @@ type serverConnection struct {
 	conn   net.Conn
 	// stream reads the requests from conn, and writes their replies.
 	stream io.ReadWriter
+	// isReaderWriting says that the client's input waits for a write, which may wait for a large event.
+	isReaderWriting atomic.Bool
 	// writeSlot is held for each write of whole frames.
 	writeSlot     chan struct{}
 	writeDeadline time.Time

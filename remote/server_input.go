@@ -87,7 +87,9 @@ func (c *serverConnection) readRequests(prefix []byte, isReadable bool) (err err
 			replies = appendReply(replies, reply)
 		}
 		if len(replies) > 0 && (len(replies) >= flushBytes || !frames.hasBufferedFrame()) {
-			if replies, err = c.writeFrames(replies); err != nil {
+			c.isReaderWriting.Store(true)
+			replies, err = c.writeFrames(replies)
+			if c.isReaderWriting.Store(false); err != nil {
 				return err
 			}
 		}

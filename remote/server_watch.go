@@ -31,7 +31,7 @@ type serverWatch struct {
 	endErr               error
 	staleErr             error         // ends the watch unless it is in its state, which is valid however stale the replica is
 	creditedAt           time.Duration // since the server's start
-	advancedAt           time.Duration // when the state last had a part to send, or had to wait for credit
+	advancedAt           time.Duration // when the state last had a part to send, or had to wait for credit or the sender
 	isSynced             bool
 
 	// Only the sender uses these.
@@ -216,6 +216,9 @@ func (c *serverConnection) serveWatch(w *serverWatch, buffers *watchBuffers) {
 	credit, err, isRemoved := w.credit, w.endErr, c.watches.byID[w.id] != w
 	mayRead := w.isReadable && credit > 0
 	staleErr := w.staleErr
+	if staleErr != nil && !w.isSynced && c.server.getUptime()-w.advancedAt < c.server.electionTimeout {
+		staleErr = nil // its iterator is working, so another watch's listing has delayed the replica
+	}
 	w.isQueued, w.isReadable, w.staleErr = false, w.isReadable && !mayRead, nil
 	c.mutex.Unlock()
 	if isRemoved {

@@ -238,11 +238,14 @@ func (c *serverConnection) checkWatches(now, progressInterval time.Duration) {
 	if elapsed >= progressInterval || needsHeartbeat && (len(watches.byID) == 1 || elapsed >= progressInterval-watches.heartbeatInterval) {
 		watches.progressAt = now
 		for _, w := range watches.byID {
+			if c.isReaderWriting.Load() {
+				w.creditedAt = now
+			}
 			if w.credit > 0 && w.isSynced {
 				c.queueWatch(w)
 			} else if w.credit <= 0 && !w.isSynced && now-w.creditedAt > chunkTimeout {
 				c.endWatch(w, errStateUnread)
-			} else if w.credit <= 0 {
+			} else if w.credit <= 0 || w.isReadable {
 				w.advancedAt = now
 			} else if now-w.advancedAt > stateTimeout {
 				c.endWatch(w, errStateStalled)
