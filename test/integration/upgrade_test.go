@@ -226,6 +226,15 @@ func TestUpgradedClusterKeepsAcknowledgedWrites(t *testing.T) {
 	})
 }
 
+// Release 0.4.0 reads up to format version 2. It would drop the former cluster id, and the databases would halt for good.
+func TestCopyWithANewClusterIDGetsThePresentFormatVersion(t *testing.T) {
+	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
+		disk, id := sampleFS{sample.disk, sample}, sampleHostIDs[0]
+		requireNoError(t, termraft.AdoptDataDirWithOptions(termraft.AdoptOptions{DataDir: getSampleDataDir(id), FS: disk, NewClusterID: "drill"}))
+		expectEqual(t, "format version", inspectFormatVersion(t, disk, id), 3)
+	})
+}
+
 // All hosts lose power at the same operation, so that none can hide the loss of another.
 func TestUpgradeSurvivesPowerLossAtEveryOperation(t *testing.T) {
 	runOnClusterSamples(t, func(t *testing.T, sample *clusterSample) {
