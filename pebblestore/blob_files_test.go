@@ -129,3 +129,14 @@ func TestFailedSyncOfABlobFileEndsTheProcessWithItsCause(t *testing.T) {
 	isFailing.Store(true)
 	_ = database.Flush()
 }
+
+func TestDiskSpaceUsageIncludesTheBlobFilesOfAnEarlierRun(t *testing.T) {
+	const valueBytes = 1 << 20
+	fs := newMemoryFS()
+	runSession(t, fs, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 1, valueBytes) })
+	runSession(t, fs, func(database *pebblestore.Database) {
+		if byteCount := database.GetMetrics().DiskSpaceUsage(); byteCount < valueBytes || byteCount > 2*valueBytes {
+			t.Errorf("DiskSpaceUsage is %d, expected about %d", byteCount, valueBytes)
+		}
+	})
+}

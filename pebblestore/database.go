@@ -58,7 +58,7 @@ type Database struct {
 
 	// stateIterators has a key for each *stateIterator that holds a snapshot.
 	stateIterators sync.Map
-	// hasClosedSnapshot says that one has ended since the garbageCollector's last check.
+	// hasClosedSnapshot says that one, or a view, has ended since the garbageCollector's last check.
 	hasClosedSnapshot atomic.Bool
 
 	values         *valueCache
@@ -174,7 +174,13 @@ func (d *Database) closePebble() error {
 }
 
 // GetMetrics returns Pebble's metrics.
-func (d *Database) GetMetrics() *pebble.Metrics { return d.pebble.Metrics() }
+func (d *Database) GetMetrics() *pebble.Metrics {
+	metrics := d.pebble.Metrics()
+	// Pebble v2.1 starts these at zero in each run, so they wrap around when it deletes a blob file of an earlier one.
+	blobs := &metrics.BlobFiles
+	blobs.Local.LiveSize, blobs.Local.LiveCount = blobs.LiveSize, blobs.LiveCount
+	return metrics
+}
 
 // runWrite fails the database if write does. Pebble panics on some write errors while it holds its commit lock. The host
 // would recover that panic and halt one replica, and every other group would then block for good.

@@ -25,7 +25,7 @@ const (
 
 // failureFS fails the database at the first error of Pebble's own log, before Pebble sees it. Pebble would end some of
 // those with a fatal error of the runtime, which names no cause. It retries the writes of its other files by itself.
-// All writes but those of a compaction or a restore may use the reserve.
+// All writes but those of a restore may use the reserve.
 type failureFS struct {
 	pebblevfs.FS
 	database      *Database
@@ -85,7 +85,7 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 		}
 	}
 	watched := watchedFile{
-		database: fs.database, isLog: isLogFile(name), usesReserve: category != compactionCategory && category != restoreCategory,
+		database: fs.database, isLog: isLogFile(name), usesReserve: category != restoreCategory, isCompaction: category == compactionCategory,
 	}
 	if isTableFile(name) && fs.database.isOpen.Load() {
 		watched.keptFileCount = 1 // for the manifest, whose failure ends the process, and for the next Open
@@ -97,7 +97,7 @@ func (fs failureFS) Create(name string, category pebblevfs.DiskWriteCategory) (p
 		return nil, err
 	}
 	if isBlobFile(name) {
-		watched.usesReserve = true // blobWriter decides whether it may come to that
+		watched.usesReserve, watched.isCompaction = true, false // blobWriter decides whether it may come to that
 		writer := &blobWriter{pacedFile: pacedFile{File: watched, database: fs.database, category: category}}
 		if category == rewriteCategory {
 			output := &rewriteOutput{blobWriter: writer, path: name}
@@ -133,6 +133,15 @@ func (fs failureFS) OpenDir(name string) (pebblevfs.File, error) {
 	return watchedFile{File: file, database: fs.database, isLog: true}, nil
 }
 
+// Remove implements pebblevfs.FS. The space of a table returns to the reserve before the host's log can take it.
+func (fs failureFS) Remove(name string) error {
+	err := fs.FS.Remove(name)
+	if isTableFile(name) && fs.database.isOpen.Load() {
+		fs.database.reserve.refillFiles()
+	}
+	return err
+}
+
 // MkdirAll implements pebblevfs.FS.
 func (fs failureFS) MkdirAll(path string, permissions os.FileMode) error {
 	return fs.database.reserve.runWrite(0, func() error { return fs.FS.MkdirAll(path, permissions) })
@@ -140,12 +149,15 @@ func (fs failureFS) MkdirAll(path string, permissions os.FileMode) error {
 
 type watchedFile struct {
 	pebblevfs.File
-	database           *Database
-	isLog, usesReserve bool
-	keptFileCount      int
+	database                         *Database
+	isLog, usesReserve, isCompaction bool
+	keptFileCount                    int
 }
 
 func (f watchedFile) runWrite(write func() error) error {
+	if f.isCompaction { // it returns the space at its end, but must leave that of the next flush
+		f.keptFileCount += int((f.database.flusher.countPendingBytes() + reserveFileBytes - 1) / reserveFileBytes)
+	}
 	if f.usesReserve {
 		return f.checkResult(f.database.reserve.runWrite(f.keptFileCount, write))
 	}

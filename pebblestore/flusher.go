@@ -242,10 +242,21 @@ func (f *flusher) measureFreeBytes() uint64 {
 	return usage.AvailBytes
 }
 
+// countPendingBytes returns the size of the batches in the memtables and the write buffers.
+func (f *flusher) countPendingBytes() uint64 {
+	return f.estimateUnflushedBytes() + uint64(max(f.database.drainer.bufferedBytes.Load(), 0))
+}
+
 // countUncoveredBytes returns the free space that a flush needs beside the reserve.
 func (f *flusher) countUncoveredBytes() uint64 {
-	unflushedBytes := f.estimateUnflushedBytes() + uint64(max(f.database.drainer.bufferedBytes.Load(), 0))
+	unflushedBytes := f.countPendingBytes()
 	return unflushedBytes - min(unflushedBytes, f.database.reserve.measureHeldBytes())
+}
+
+// countSpareReserveBytes returns the part of the reserve that a compaction may borrow.
+func (f *flusher) countSpareReserveBytes() uint64 {
+	heldBytes := f.database.reserve.measureHeldBytes()
+	return heldBytes - min(heldBytes, f.countPendingBytes()+reserveFileBytes)
 }
 
 func (f *flusher) hasSpaceForFlush() bool { return f.measureFreeBytes() >= f.countUncoveredBytes() }

@@ -109,7 +109,7 @@ func (c *garbageCollector) collectGarbage(ctx context.Context) (err error) {
 		err = d.pebble.NewSnapshot().Close()
 	}
 	c.garbageRatio = garbageRatio
-	if table := c.selectTable(levels, criteria, freeBytes); table != nil && d.flusher.hasSpaceForFlush() {
+	if table := c.selectTable(levels, criteria, freeBytes+d.flusher.countSpareReserveBytes()); table != nil && d.flusher.hasSpaceForFlush() {
 		return errors.Join(err, c.compactTable(ctx, table))
 	}
 	return err

@@ -295,6 +295,35 @@ func TestOpenListingsKeepTheirStateButNoMemtable(t *testing.T) {
 	})
 }
 
+func TestOpenSnapshotsKeepTheirStateButNoMemtable(t *testing.T) {
+	replacement := encodeSnapshotOfValues(t, 200, sharedValueBytes)
+	runSession(t, newMemoryFS(), func(database *pebblestore.Database) {
+		var views []io.WriterTo
+		store := database.NewStore(1)
+		for range 10 {
+			require.NoError(t, database.Flush())
+			appendValues(t, store, 50, sharedValueBytes)
+			view, err := store.Snapshot()
+			require.NoError(t, err)
+			views = append(views, view)
+		}
+		require.NoError(t, store.Restore(bytes.NewReader(replacement)))
+		if count := database.GetMetrics().MemTable.ZombieCount; count > 2 {
+			t.Errorf("%d flushed memtables are kept, expected at most 2", count)
+		}
+		for number, view := range views {
+			expected := encodeSnapshotOfValues(t, 50*(number+1), sharedValueBytes)
+			for range 2 {
+				var actual bytes.Buffer
+				if _, err := view.WriteTo(&actual); err != nil || !bytes.Equal(actual.Bytes(), expected) {
+					t.Errorf("view %d has %d bytes and the error %v, expected the %d of its state", number, actual.Len(), err, len(expected))
+				}
+			}
+			require.NoError(t, view.(io.Closer).Close())
+		}
+	})
+}
+
 func TestSlowListingEndsOnlyIfItsTablesFillTheVolume(t *testing.T) {
 	for _, freeBytes := range []int64{1 << 30, 200 << 10} {
 		runInBubble(t, func(t *testing.T) {

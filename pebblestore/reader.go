@@ -37,8 +37,6 @@ func (k *keySpace) makeRange(start, end []byte) (lower, upper []byte) {
 type Reader struct {
 	group  *groupState
 	source readSource
-	// isForeign says that source is a quarantined database, whose damage does not fail that of group.
-	isForeign bool
 }
 
 type readSource interface {
@@ -46,12 +44,7 @@ type readSource interface {
 	newIterator(bounds *pebble.IterOptions) (*pebble.Iterator, error)
 }
 
-func (r *Reader) checkError(err error) error {
-	if r.isForeign {
-		return err
-	}
-	return r.group.database.checkReadError(err)
-}
+func (r *Reader) checkError(err error) error { return r.group.database.checkReadError(err) }
 
 // Get returns a copy of key's value, which is never nil, or [ErrNotFound].
 func (r *Reader) Get(key []byte) ([]byte, error) {
@@ -126,11 +119,11 @@ func (p pinnedState) newIterator(bounds *pebble.IterOptions) (*pebble.Iterator, 
 	return p.origin.Clone(pebble.CloneOptions{IterOptions: bounds})
 }
 
-// pinState returns a reader of the group's current state in source, and the function that ends it.
-func (g *groupState) pinState(source *pebble.DB) (reader *Reader, release func() error, err error) {
-	origin, err := source.NewIter(&pebble.IterOptions{LowerBound: g.keys.prefix, UpperBound: g.keys.limit})
+// pinState returns a reader of the group's current state, and the function that ends it.
+func (g *groupState) pinState() (reader *Reader, release func() error, err error) {
+	origin, err := g.database.pebble.NewIter(&pebble.IterOptions{LowerBound: g.keys.prefix, UpperBound: g.keys.limit})
 	if err != nil {
 		return nil, nil, err
 	}
-	return &Reader{group: g, source: pinnedState{origin, &g.keys}, isForeign: source != g.database.pebble}, origin.Close, nil
+	return &Reader{group: g, source: pinnedState{origin, &g.keys}}, origin.Close, nil
 }

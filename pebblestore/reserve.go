@@ -21,6 +21,8 @@ type reserve struct {
 	targetFileCount int
 	// isComplete says that the reserve is known to have all its files.
 	isComplete atomic.Bool
+	// batchBytes counts the batches that were stored while the reserve was incomplete.
+	batchBytes atomic.Uint64
 	// semaphore is held during I/O, where waiting for a sync.Mutex would stop the clock of testing/synctest.
 	semaphore chan struct{}
 }
@@ -54,7 +56,18 @@ func (r *reserve) releaseFile(keptFileCount int) (isReleased bool) {
 
 // refillFiles adds missing files while the volume keeps at least as much free space as the reserve holds. The host's log
 // may share the volume, and cannot release them. If any is left out, the next call tries again.
-func (r *reserve) refillFiles() {
+func (r *reserve) refillFiles() { r.refillToCover(0) }
+
+// recordBatch keeps an incomplete reserve as large as the next flush. Otherwise the host's log could take that space, and
+// would then wait for the flush for good.
+func (r *reserve) recordBatch(byteCount int, flusher *flusher) {
+	if !r.isComplete.Load() && r.batchBytes.Add(uint64(byteCount))%reserveFileBytes < uint64(byteCount) {
+		r.refillToCover(flusher.countPendingBytes() + 2*reserveFileBytes) // until the next call, and for the manifest
+	}
+}
+
+// refillToCover is refillFiles, but leaves only the size of one file free for the first requiredBytes.
+func (r *reserve) refillToCover(requiredBytes uint64) {
 	if r.isComplete.Load() {
 		return
 	}
@@ -67,7 +80,11 @@ func (r *reserve) refillFiles() {
 		if errors.Is(err, pebblevfs.ErrUnsupported) {
 			break
 		}
-		if heldBytes += reserveFileBytes; err != nil || usage.AvailBytes < heldBytes+reserveFileBytes || r.createFile(path) != nil {
+		keptFreeBytes := heldBytes + reserveFileBytes
+		if heldBytes < requiredBytes {
+			keptFreeBytes = reserveFileBytes
+		}
+		if heldBytes += reserveFileBytes; err != nil || usage.AvailBytes < keptFreeBytes+reserveFileBytes || r.createFile(path) != nil {
 			return
 		}
 	}

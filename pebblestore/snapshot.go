@@ -23,9 +23,12 @@ const recordKind, referenceKind = 0, 1
 // chunkBytes is the size of one write to a snapshot.
 const chunkBytes = 64 << 10
 
+// view opens an iterator only between two writes, since that keeps the memtables of all groups; see stateIterator.
 type view struct {
-	reader       *Reader
-	release      func() error
+	group    *groupState
+	snapshot *pebble.EventuallyFileOnlySnapshot
+	// isForeign says that snapshot is of a quarantined database, whose damage does not fail that of group.
+	isForeign    bool
 	appliedIndex uint64
 }
 
@@ -37,42 +40,65 @@ func (s *Store) Snapshot() (io.WriterTo, error) {
 	return s.openView(s.database.pebble)
 }
 
-func (g *groupState) openView(source *pebble.DB) (v view, err error) {
-	if v.appliedIndex, err = readAppliedIndex(source, &g.keys); err == nil {
-		v.reader, v.release, err = g.pinState(source)
+func (g *groupState) openView(source *pebble.DB) (view, error) {
+	appliedIndex, err := readAppliedIndex(source, &g.keys)
+	if err != nil {
+		return view{}, err
 	}
-	return v, err
+	snapshot := source.NewEventuallyFileOnlySnapshot([]pebble.KeyRange{{Start: g.keys.prefix, End: g.keys.limit}})
+	return view{group: g, snapshot: snapshot, isForeign: source != g.database.pebble, appliedIndex: appliedIndex}, nil
 }
 
 // Close implements io.Closer. The host calls it.
-func (v view) Close() error { return v.release() }
+func (v view) Close() error {
+	defer v.group.database.hasClosedSnapshot.Store(true)
+	return v.snapshot.Close()
+}
 
 // WriteTo implements io.WriterTo.
 func (v view) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	buffer := binary.AppendUvarint(nil, v.appliedIndex)
-	flushBuffer := func() bool {
-		var count int
-		count, err = writer.Write(buffer)
-		writtenBytes += int64(count)
-		buffer = buffer[:0]
-		return err == nil
+	for start := v.group.keys.prefix; start != nil; buffer = buffer[:0] {
+		if buffer, start, err = v.appendChunk(buffer, start); err != nil {
+			if !v.isForeign {
+				err = v.group.database.checkReadError(err)
+			}
+			return writtenBytes, err
+		}
+		count, err := writer.Write(buffer)
+		if writtenBytes += int64(count); err != nil {
+			return writtenBytes, err
+		}
 	}
+	return writtenBytes, nil
+}
+
+// appendChunk appends about chunkBytes of records from the key start on. next is nil once it has appended the snapshot's end.
+func (v view) appendChunk(buffer, start []byte) (chunk, next []byte, err error) {
+	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: v.group.keys.limit})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = cmp.Or(err, iterator.Close()) }()
 	var header []byte
-	scanErr := v.reader.Scan(nil, nil, func(key, value []byte) bool {
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if len(buffer) >= chunkBytes {
+			return buffer, bytes.Clone(iterator.Key()), nil
+		}
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return nil, nil, err
+		}
+		key := iterator.Key()[len(v.group.keys.prefix):]
 		header = binary.AppendUvarint(append(header[:0], recordKind), uint64(len(key)))
 		buffer = binary.AppendUvarint(buffer, uint64(len(header)+len(key)+len(value)))
 		buffer = append(append(append(buffer, header...), key...), value...)
-		return len(buffer) < chunkBytes || flushBuffer()
-	})
-	if err == nil && scanErr == nil {
-		buffer = append(buffer, 0)
-		flushBuffer()
 	}
-	return writtenBytes, errors.Join(err, scanErr)
+	return append(buffer, 0), nil, nil
 }
 
 // EstimateBytes implements [termraft.SnapshotSizer]. It returns the size in tables, which is what a receiver needs.
-func (v view) EstimateBytes() int64 { return int64(v.reader.group.estimateStoredBytes()) }
+func (v view) EstimateBytes() int64 { return int64(v.group.estimateStoredBytes()) }
 
 func encodeReference(stagedID uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{0, 9, referenceKind}, stagedID)

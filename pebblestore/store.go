@@ -64,7 +64,7 @@ func (s *Store) View(read func(*Reader) error) (err error) {
 		s.readMutex.RUnlock()
 		return ErrUnavailable
 	}
-	reader, release, err := s.pinState(s.database.pebble)
+	reader, release, err := s.pinState()
 	s.readMutex.RUnlock()
 	if err != nil {
 		return err
@@ -120,6 +120,7 @@ func (s *Store) ApplyBatch(entries []termraft.Entry, values []any) (err error) {
 
 // storeBatch stores the batch with the index of its current entry, and runs its hooks.
 func (s *Store) storeBatch() (err error) {
+	s.database.reserve.recordBatch(s.batch.changes.Len(), s.database.flusher)
 	if s.batch.isBufferable() {
 		err = s.bufferChanges(s.batch.changes, s.batch.entry.Index, s.historyTag)
 	} else if err = s.commitBatch(s.batch.entry.Index); err == nil {

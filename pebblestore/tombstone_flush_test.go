@@ -11,6 +11,7 @@ import (
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -112,5 +113,25 @@ func TestFrequentTrimsOfALongQueueWaitForNoFlush(t *testing.T) {
 			t.Errorf("the queue has %d keys with error %v, expected %d", keyCount, err, keysPerCommand)
 		}
 		require.NoError(t, database.Close())
+	})
+}
+
+// See journal/pebble-range-deletions.md.
+func TestFrequentRefillsOfAClearedRangeWaitForNoFlush(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected no flush for the tombstones", func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
+			database, err := pebblestore.Open("database", pebblestore.Options{
+				Apply:     func(batch *pebblestore.Batch, _ termraft.Entry) (any, error) { return nil, writeAndDeleteLongKeys(batch) },
+				Configure: func(options *pebble.Options) { options.FS = newMemoryFS() },
+			})
+			require.NoError(t, err)
+			store := database.NewStore(1)
+			require.NoError(t, applyIndexes(store, 1, 300))
+			index, err := store.SyncState()
+			require.NoError(t, err, database.Close())
+			if index != 0 {
+				t.Errorf("the durable index is %d, expected no flush for the tombstones", index)
+			}
+		})
 	})
 }

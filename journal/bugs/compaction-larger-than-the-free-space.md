@@ -10,7 +10,6 @@
 - **Rejected on paper.** A backoff alone saves the futile writes, but the compaction that would free the space still never fits.
 - **Cost.** Up to about 256 files on a small volume.
 - **Result.** With one host, both original cases now recover. With three hosts, the burst still left two of them full for the 45 s that were
-  observed, with 153 and 196 MiB of log, and up to 2,443 failed writes of tables. That part is open, and its cause is not established.
-- **What remains.** Compactions take no reservation in the host's ledger. While the volume is nearly full, some still fail and are repeated
-  at once. Existing files keep their size until they are compacted.
+  observed, with 153 and 196 MiB of log, and up to 2,443 failed writes of tables. That had [two further causes](burst-keeps-a-majority-full.md).
+- **What remains.** Existing files keep their size until they are compacted.
 - **Test.** `TestCompactionsOfOverwrittenValuesStaySmallerThanAnEighthOfTheVolume`.

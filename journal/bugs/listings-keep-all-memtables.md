@@ -11,5 +11,7 @@
 - **Surprises.** Pebble's metrics omit obsolete blob files, so the collector measures the files. Closing the snapshot deletes no file until
   Pebble's next change, so the collector makes one: it excises an empty range.
 - **Cost.** One copy of each listed value, and 64 KiB for each open listing.
-- **What remains.** A `View` and a snapshot in transfer keep their memtables. The program bounds the former, and the host's limit on transfers the latter.
-- **Tests.** `TestOpenListingsKeepTheirStateButNoMemtable`, `TestSlowListingEndsOnlyIfItsTablesFillTheVolume`.
+- **Snapshots.** A snapshot in transfer kept its memtables too, and now uses the same kind of snapshot. Encoding 40 MB of large values took 11.7 ms
+  instead of 9.9, and 11 MB of small ones 10.3 instead of 9.2 (the best of 30).
+- **What remains.** A `View` keeps its memtables. The program decides how long it runs.
+- **Tests.** `TestOpenSnapshotsKeepTheirStateButNoMemtable`, `TestOpenListingsKeepTheirStateButNoMemtable`, `TestSlowListingEndsOnlyIfItsTablesFillTheVolume`.

@@ -8,7 +8,7 @@ Pebble flushes its log to a table during its open, and repeats a failed flush wi
 
 ## Fix
 
-The database has its own reserve, as large as the memtables that can wait for a flush. Every write but a compaction's may take a file of
+The database has its own reserve, as large as the memtables that can wait for a flush. Every write but a restore's may take a file of
 it, and `Open` and `SyncState` refill it. A flush that still fails during `Open` fails the database with its cause.
 
 Opening read-only until there is space was rejected on paper: the replicas could apply nothing, and the database would have to be
