@@ -121,7 +121,9 @@ func TestFrequentRefillsOfAClearedRangeWaitForNoFlush(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected no flush for the tombstones", func(t *testing.T) {
 		runInBubble(t, func(t *testing.T) {
 			database, err := pebblestore.Open("database", pebblestore.Options{
-				Apply:     func(batch *pebblestore.Batch, _ termraft.Entry) (any, error) { return nil, writeAndDeleteLongKeys(batch) },
+				Apply: func(batch *pebblestore.Batch, _ termraft.Entry) (any, error) {
+					return nil, writeAndDeleteLongKeys(batch)
+				},
 				Configure: func(options *pebble.Options) { options.FS = newMemoryFS() },
 			})
 			require.NoError(t, err)
