@@ -13,8 +13,9 @@ import (
 // A seal states that a frame was durable. It is written between the frame's sync and its acknowledgement, so recovery can
 // tell damage to the last frame from a torn write. See journal/bugs/damage-that-resembles-a-torn-tail.md.
 const (
-	sealName  = "seal"
-	sealBytes = sealBodyBytes + 4
+	sealName          = "seal"
+	temporarySealName = "seal.tmp"
+	sealBytes         = sealBodyBytes + 4
 	// sealBodyBytes covers the numbers of the frame and of its segment.
 	sealBodyBytes = 16
 	// The block of the last sealed frame is not written, so a torn seal leaves that frame's seal valid.
@@ -128,19 +129,10 @@ func (l *Log) ensureSealFile() error {
 
 func (l *Log) replaceSealFile() error {
 	d, s := l.directory, &l.seals
-	if err := d.removeIfPresent(sealName); err != nil {
-		return err
-	}
-	_, err := d.createFile(sealName, func(file vfs.File, _ vfs.FileInfo) error {
-		if _, err := file.WriteAt(zeroBytes[:sealSlotCount*sealSlotBytes], 0); err != nil {
-			return err
-		}
-		return s.writeSeal(file, &l.lastFrame, s.nextSlot^1)
-	})
-	if err == nil {
-		err = d.syncEntries()
-	}
-	if err != nil {
+	content := make([]byte, sealSlotCount*sealSlotBytes)
+	copy(content[(s.nextSlot^1)*sealSlotBytes:], s.encodeSeal(&l.lastFrame))
+	// The old file may hold the only proof that the last frame is durable.
+	if err := d.replaceFile(sealName, temporarySealName, func(vfs.FileInfo) []byte { return content }); err != nil {
 		return err
 	}
 	file, err := d.fs.Open(d.joinPath(sealName))
@@ -150,11 +142,10 @@ func (l *Log) replaceSealFile() error {
 	return err
 }
 
-func (s *sealWriter) writeSeal(file vfs.File, header *frameHeader, slot int64) error {
+// encodeSeal returns a slice of s.buffer.
+func (s *sealWriter) encodeSeal(header *frameHeader) []byte {
 	body := wire.AppendFixed64(wire.AppendFixed64(s.buffer[:0], header.number), header.segmentNumber)
-	seal := binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
-	_, err := file.WriteAt(seal, slot*sealSlotBytes)
-	return err
+	return binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
 }
 
 func (s *sealWriter) closeFile() error {
@@ -181,7 +172,7 @@ func (l *Log) sealFrame(written *writtenFrame, isUnsealed bool) error {
 func (l *Log) storeSeal(header *frameHeader, needsSync bool) error {
 	s := &l.seals
 	return l.changeDirectory(func() error {
-		if err := s.writeSeal(s.file, header, s.nextSlot); err != nil || !needsSync {
+		if _, err := s.file.WriteAt(s.encodeSeal(header), s.nextSlot*sealSlotBytes); err != nil || !needsSync {
 			return err
 		}
 		return s.file.Sync()

@@ -14,10 +14,10 @@ import (
 
 var sealPath = filepath.Join(testDirectory, sealName)
 
-// newSealFaultOptions returns options whose operations on the seal file first call injectFault.
+// newSealFaultOptions returns options whose operations on the seal file, or on its replacement, first call injectFault.
 func newSealFaultOptions(memory *vfs.Memory, injectFault func(vfs.Operation) error) Options {
 	return newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
-		if path != sealPath {
+		if path != sealPath && path != filepath.Join(testDirectory, temporarySealName) {
 			return nil
 		}
 		return injectFault(operation)
@@ -104,6 +104,27 @@ func checkOpenNeedsNoSpaceForTheSealFile(t *testing.T, writeEntry entryWriter) {
 		}
 		isFull = false
 		requireSealedWrite(t, memory, log)
+	}
+}
+
+// Only the seal proves entry 2 durable. See journal/bugs/seal-is-removed-before-its-replacement.md.
+func TestSealSurvivesAPowerLossAtEveryStepOfItsReplacement(t *testing.T) {
+	random, memory := newRandom(1), newTestMemory()
+	var crashedDisks []*vfs.Memory
+	log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(vfs.Operation, string) error {
+		crashedDisks = append(crashedDisks, memory.Clone())
+		return nil
+	}), random))
+	require.NoError(t, writeSealedEntry(log, 1), writeSealedEntry(log, 2), log.seals.closeFile())
+	crashedDisks = nil
+	require.NoError(t, log.ensureSealFile())
+	for _, disk := range append(crashedDisks, memory) {
+		for range 10 {
+			crashed := disk.Clone()
+			crashed.Crash(random)
+			flipBitOfLastRecord(t, crashed, log, busyGroupID)
+			requireLoss(t, newTestOptions(crashed, random), wire.LossDamaged)
+		}
 	}
 }
 
