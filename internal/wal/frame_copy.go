@@ -87,9 +87,15 @@ func (l *Log) renewSeed(seed uint32) error {
 	return cmp.Or(err, l.directory.syncEntries())
 }
 
-// copyRestoredFrames copies the frames that have replaced r.copiedFrames, because no other write of them is valid. The progress
-// marker is about to supersede the old copies, and renewSeed follows that, so it writes one set for each seed. After a
-// failure, the marker still reveals damage to those frames.
+// hasCopyOfRewrittenFrame reports whether the start is about to supersede a copy. That may be the only other durable write of its
+// frame, even if recovery has read a valid one: an interrupted start may have restored that into the page cache alone.
+func (r *recovery) hasCopyOfRewrittenFrame() bool {
+	return len(r.rewrittenFrames) > 0 && slices.ContainsFunc(r.copies, func(c frame) bool { return c.number >= r.rewrittenFrames[0].number })
+}
+
+// copyRestoredFrames copies r.rewrittenFrames, so that a frame with a copy keeps one. The progress marker is about to supersede
+// the old copies, and renewSeed follows that, so it writes one set for each seed. After a failure, the marker still reveals
+// damage to those frames.
 func (l *Log) copyRestoredFrames(r *recovery, nextSeed uint32) {
 	last := &r.copies[len(r.copies)-1]
 	oldCopies, copyBytes := byteRange{r.copies[0].offset, last.offset + last.countFrameBytes()}, int64(0)
@@ -107,7 +113,7 @@ func (l *Log) copyRestoredFrames(r *recovery, nextSeed uint32) {
 	}
 	handle := l.handles.newHandle(l.directory.joinPath(copyFileName))
 	if err := errors.Join(handle.writeAndSync(data, target.start), handle.Close()); err != nil {
-		l.logger.Warn("cannot copy the restored frames", "path", handle.path, "error", err)
+		l.logger.Warn("cannot copy the rewritten frames", "path", handle.path, "error", err)
 		l.copies.needsNewFile.Store(!reserve.IsVolumeFull(err))
 		return
 	}

@@ -555,3 +555,46 @@ func TestOnlyFrameOfASegmentIsRestoredInAReusedFile(t *testing.T) {
 		}
 	})
 }
+
+// requireRepairOfTheRewrite starts on memory. The power fails at each step from the advance of the progress marker on, and
+// damages that start's write of the last frame.
+func requireRepairOfTheRewrite(t *testing.T, memory *vfs.Memory, random *rand.Rand, lastIndex uint64) {
+	t.Helper()
+	var crashedDisks []*vfs.Memory
+	isMarked := false
+	log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if isMarked = isMarked || operation == vfs.OperationRename && strings.HasPrefix(filepath.Base(path), markerPrefix); isMarked {
+			crashedDisks = append(crashedDisks, memory.Clone())
+		}
+		return nil
+	}), random))
+	for _, crashed := range append(crashedDisks, memory.Clone()) {
+		crashed.Crash(nil)
+		locateLastFrame(log).applyDamage(t, crashed, random)
+		requireEntriesWithoutLoss(t, crashed, lastIndex)
+	}
+}
+
+// The start that restores the frame is killed at each of its steps. See journal/bugs/killed-start-loses-a-restored-frame.md.
+func TestFrameThatAKilledStartHasRestoredKeepsACopy(t *testing.T) {
+	random := newRandom(2)
+	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+	memory.Crash(nil)
+	locateLastFrame(log).applyDamage(t, memory, random)
+	openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(vfs.Operation, string) error {
+		requireRepairOfTheRewrite(t, memory.Clone(), random, 2)
+		return nil
+	}), random))
+}
+
+func TestLastFrameKeepsACopyThroughStarts(t *testing.T) {
+	random := newRandom(2)
+	memory, log := openLogWithTwoEntries(t, writeBusyEntry)
+	for range 20 {
+		memory.Crash(nil)
+		requireRepairOfTheRewrite(t, memory, random, 2)
+	}
+	if info, err := memory.Stat(copyPath); err != nil || info.Size > 8*log.lastFrame.countFrameBytes() {
+		t.Fatalf("Stat returned size %d and error %v, expected a bounded file of copies", info.Size, err)
+	}
+}

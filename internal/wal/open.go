@@ -155,7 +155,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		err = l.resumeLog(r)
 	}
 	nextSeed := options.Random.Uint32() | 1
-	if err == nil && r.detectedLoss != wire.LossDamaged && len(r.copiedFrames) > 0 {
+	if err == nil && r.hasCopyOfRewrittenFrame() {
 		l.copyRestoredFrames(r, nextSeed)
 	}
 	if err == nil {

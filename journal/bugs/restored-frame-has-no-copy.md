@@ -14,7 +14,7 @@ the metadata is replaced, and under the new one. The run's first copy leaves tha
 **Test.** `TestRestoredFramesAreRestoredAgain`.
 
 **Rejected on paper.** A copy under the new seed alone leaves the frame without one between the marker's advance and the seed's renewal. Renewing the seed first would invalidate the seals before the marker replaces them.
-Copying at every start adds a sync to each, although the original of the frame remains there.
+Copying at every start adds a sync to each, although the original of the frame remains there. [That was wrong](killed-start-loses-a-restored-frame.md).
 
 ## The second of two restored frames
 
