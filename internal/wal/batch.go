@@ -12,10 +12,11 @@ const maxEntriesRecordBytes = 64 << 10
 // Batch is a list of changes that Log.Write stores atomically, in order. The zero value is empty. Every method copies
 // its input, except as staging.go describes.
 type Batch struct {
-	records      []byte
-	sequence     uint64
-	hasHostState bool
-	hasFields    bool // a record has a tagged field
+	records        []byte
+	sequence       uint64
+	peerStateBytes int // the part of records that PutPeerState has added
+	hasHostState   bool
+	hasFields      bool // a record has a tagged field
 	// needsSeal says that a record must not be lost silently, and isUnsealed is the result of OmitSeal.
 	needsSeal, isUnsealed bool
 	// isSealOnly is set by SealEarlierBatches, and requestsMarker by RequestMarker.
@@ -146,7 +147,9 @@ func (b *Batch) PutHostStateKeepingLoss(state wire.HostState) {
 
 // PutPeerState replaces the state stored for state.Host.
 func (b *Batch) PutPeerState(state wire.PeerState) {
+	start := len(b.records)
 	b.addHostRecord(appendPeerStateRecord(b.records, state))
+	b.peerStateBytes += len(b.records) - start
 }
 
 // addHostRecord takes b.records extended by a host state or a peer state, both of which start with their tagged fields.

@@ -69,6 +69,7 @@ type directoryListing struct {
 	fileNumbers      []uint64
 	markers          []progressMarker
 	quarantinedNames []string
+	peerFileNames    []string
 }
 
 func (d directory) joinPath(name string) string { return filepath.Join(d.path, name) }
@@ -97,6 +98,8 @@ func (d directory) listFiles() (listing directoryListing, err error) {
 			}
 		} else if strings.HasPrefix(name, quarantinePrefix) {
 			listing.quarantinedNames = append(listing.quarantinedNames, name)
+		} else if slices.Contains(peerFileNames[:], name) {
+			listing.peerFileNames = append(listing.peerFileNames, name)
 		}
 		listing.hasMetadata = listing.hasMetadata || name == metadataName
 		listing.hasManifest = listing.hasManifest || name == manifestName

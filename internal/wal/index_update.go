@@ -66,7 +66,7 @@ func (x *index) applyRecord(record []byte, decoder *wire.Decoder, stored locatio
 	case kind == recordHostState:
 		x.hostState = wire.DecodeHostState(decoder)
 	case kind == recordPeerState:
-		x.peers = putSorted(x.peers, wire.DecodePeerState(decoder), func(p wire.PeerState) wire.HostID { return p.Host })
+		x.peers = putPeerState(x.peers, wire.DecodePeerState(decoder))
 	default:
 		x.applyGroupRecord(x.ensureGroup(groupID, stored.ordinal), kind, decoder, stored)
 	}

@@ -96,7 +96,10 @@ type Log struct {
 	overlap           overlap
 	seals             sealWriter
 	copies            copyWriter
-	indexErr          error // set if the index lacks part of a durable frame
+	// peerFile holds the durable peer states that the next frame must include.
+	peerFile             peerFile
+	durablePeerFileNames []string // their directory entries have been synced
+	indexErr             error    // set if the index lacks part of a durable frame
 
 	maintainMutex sync.Mutex
 	marker        progressMarker

@@ -151,7 +151,7 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 	}
 	if r.detectedLoss == wire.LossDamaged {
 		err = l.rebuildLog(r, &host, options.drawLogID())
-	} else {
+	} else if err = l.resumePeerFile(r); err == nil {
 		err = l.resumeLog(r)
 	}
 	nextSeed := options.Random.Uint32() | 1

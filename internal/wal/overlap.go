@@ -45,7 +45,7 @@ func (l *Log) BeginWrite(batch *Batch) *PendingWrite {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
-	isAllowed := l.canOverlap(batch)
+	isAllowed := l.canOverlap(batch) && len(l.peerFile.states) == 0 && !l.canUsePeerFile(batch)
 	previous, offset, file := l.lastFrame, l.writeOffset, l.getNewestFile()
 	fileBytes := file.size
 	l.schedule.isMarkerRequested = l.schedule.isMarkerRequested || batch.requestsMarker

@@ -50,6 +50,7 @@ type recovery struct {
 	lastFrame          frame
 	durableOldestFrame uint64 // where recovery would start if lastFrame were lost; zero if unknown
 	groups             map[wire.GroupID]recoveredGroup
+	peerFile           peerFile           // the one that index includes, or the zero value
 	quarantine         QuarantineManifest // as Open will store it, except for the paths
 
 	detectedLoss wire.Loss
@@ -153,6 +154,9 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 		if err := r.salvageSoleVoters(); err != nil {
 			return err
 		}
+	}
+	if err := r.applyPeerFile(); err != nil {
+		return err
 	}
 	return r.loadQuarantine()
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
-// Write stores the batch atomically, in one frame, and seals that unless Batch.OmitSeal was called. After an error the
+// Write stores the batch atomically, in one frame or a peerFile, and seals that unless Batch.OmitSeal was called. After an error the
 // batch may or may not be durable; the caller writes it again, and the log continues in a new segment.
 func (l *Log) Write(batch *Batch) error { return l.WriteAndNotify(batch, func() {}) }
 
@@ -36,14 +36,18 @@ func (l *Log) WriteAndNotify(batch *Batch, notify func()) error {
 	if err == nil && batch.hasFields && !l.allowsFields {
 		err = l.raiseFormatVersion()
 	}
+	needsNoFrame := batch.isSealOnly
 	if err == nil && batch.isSealOnly {
-		if err = l.sealLastFrame(); err == nil {
-			notify()
-			return nil
-		}
+		err = l.sealLastFrame()
+	} else if err == nil && batch.peerStateBytes > 0 {
+		needsNoFrame, err = l.writePeerFile(batch)
 	}
 	if err != nil {
 		return err
+	}
+	if needsNoFrame {
+		notify()
+		return nil
 	}
 	if !batch.isUnsealed && !batch.omitsCopy {
 		l.retainPredecessor()
@@ -81,6 +85,7 @@ func (l *Log) publishFrame(written *writtenFrame, recordBytes, pieceBytes, deadC
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.commitFrame(written)
+	l.peerFile = peerFile{}
 	l.reclamation.batchBytes += roundUp(int64(recordBytes+pieceBytes), l.blockBytes)
 	l.meanBatchSize += (recordBytes*(1+int(written.overlapCount)) - l.meanBatchSize) / 8
 	notify()
@@ -132,6 +137,7 @@ func (l *Log) beginFrame(batch *Batch) (header frameHeader, deadCount int) {
 	if deadCount > 0 {
 		l.frameBuffer = l.index.appendHostRecords(l.frameBuffer)
 	}
+	l.frameBuffer = l.peerFile.appendRecords(l.frameBuffer)
 	return header, deadCount
 }
 

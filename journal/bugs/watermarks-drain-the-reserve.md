@@ -3,9 +3,15 @@
 - **Found by:** a model that tested the log.
 - **Symptom:** A host with a full volume stored no commands, while its peers committed. Its reserve was gone after 55 s if another program
   kept writing, and later otherwise. Every write then failed, and `DeleteGroup` never ended.
-- **Cause:** `peer.Table.Tick` makes a write of the peers' watermarks due at every tick, also on a full host. Each may take space from the
+- **Cause:** `peer.Table.Tick` makes a write of the peers' watermarks due at every tick, also on a full host. Each was a frame, which may take space from the
   reserve, and releases 64 KiB of slack. A log with many live bytes does not reclaim those frames in time.
 - **A fix that was undone:** While the host was full, changed watermarks made no write due. A model that tested it then lost 100 of 162 committed commands, in 4 of 4 runs.
   The full host lacked those entries, and after its restart also the watermark that shows a peer's rollback.
-- **Test:** `TestFullHostKeepsItsReserveForDeleteGroup`, beside a program that keeps writing, is expected to fail. `TestFullHostRemainsAWitnessAfterItsRestart` shows that loss.
+- **Fix:** While space is scarce, the log stores a batch of only peer states [in place](../../docs/internals/disk-format.md#peer-state-files), in one of two files. The loop and the peer table are unchanged.
+  A file names the frame that it continues, and the next frame includes its records. So the log alone orders watermarks and fences, and no offline command knows the files.
+- **Cost:** Two files of 4 KiB for up to about 100 peers, taken once. Such a write first seals the last frame, and the frame after it overlaps no other. A host with enough space does no more I/O.
+- **Remaining:** Release 0.5.0 would ignore the files, and so forget what the host has witnessed. They are therefore used only once the upgrade is finalized, and until then the reserve still drains.
+  So it does under a quota, which is not measured.
+- **Tests:** `TestFullHostKeepsItsReserveForDeleteGroup`, beside a program that keeps writing, `TestFullHostRemainsAWitnessAfterItsRestart`, and internal/wal/peer_states_test.go.
 - **Rejected on paper:** Storing them rarely, which only postpones the end of the reserve. Stopping at its last quarter spends the part that appended commands need.
+  Reclaiming the frames copies all live bytes, which a full host has no space for. Slots of a fixed size limit the number of peers.

@@ -1,0 +1,185 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
+	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
+)
+
+// openScarceLog returns a log with entry 1 on a volume whose space is scarce.
+func openScarceLog(t *testing.T, filesystem vfs.FS, isFinalized bool) *Log {
+	log, _ := openTestLog(t, newTestOptions(filesystem, newRandom(1)))
+	var batch Batch
+	batch.PutHostState(wire.HostState{IsProtocol6Finalized: true, IsProtocol7Finalized: isFinalized})
+	require.NoError(t, log.Write(&batch), writeBusyEntry(log, 1))
+	log.PlanReclamation(Volume{IsScarce: true})
+	return log
+}
+
+func buildPeerState(host wire.HostID, sequence uint64) wire.PeerState {
+	return wire.PeerState{Host: host, Watermark: wire.Watermark{Boot: 1, Sequence: sequence}}
+}
+
+func writeWatermark(log *Log, host wire.HostID, sequence uint64) error {
+	var batch Batch
+	batch.PutPeerState(buildPeerState(host, sequence))
+	return log.Write(&batch)
+}
+
+// recoverWatermarks opens and closes the log, and returns the sequence of each peer.
+func recoverWatermarks(t *testing.T, memory *vfs.Memory, expectedLoss wire.Loss) map[wire.HostID]uint64 {
+	t.Helper()
+	log, host := openTestLog(t, newTestOptions(memory, newRandom(2)))
+	if require.NoError(t, log.Close()); host.Loss != expectedLoss {
+		t.Fatalf("Loss is %d, expected %d", host.Loss, expectedLoss)
+	}
+	sequences := map[wire.HostID]uint64{}
+	for _, state := range host.Peers {
+		sequences[state.Host] = state.Watermark.Sequence
+	}
+	return sequences
+}
+
+// requireWatermark checks the sequence of host 2 in two consecutive starts.
+func requireWatermark(t *testing.T, memory *vfs.Memory, expectedLoss wire.Loss, expected uint64) {
+	t.Helper()
+	for range 2 {
+		if actual := recoverWatermarks(t, memory, expectedLoss)[2]; actual != expected {
+			t.Fatalf("the watermark has sequence %d, expected %d", actual, expected)
+		}
+	}
+}
+
+func TestWatermarksOfThousandsOfPeersTakeSpaceOnlyOnce(t *testing.T) {
+	const peerCount, roundCount = 3000, 20
+	memory := newTestMemory()
+	log := openScarceLog(t, memory, true)
+	lastFrame, usedBytes := log.lastFrame, 0
+	for sequence := uint64(1); sequence <= roundCount; sequence++ {
+		var batch Batch
+		for host := range wire.HostID(peerCount) {
+			batch.PutPeerState(buildPeerState(host+2, sequence))
+		}
+		if batch.OmitSeal(); log.BeginWrite(&batch) != nil {
+			t.Fatal("BeginWrite has begun a frame, expected nil")
+		}
+		require.NoError(t, log.Write(&batch))
+		totalBytes := 0
+		for _, content := range readFiles(t, memory, testDirectory) {
+			totalBytes += len(content)
+		}
+		if sequence > 2 && totalBytes != usedBytes || log.lastFrame != lastFrame {
+			t.Fatalf("write %d has added a frame, or changed the size from %d to %d bytes", sequence, usedBytes, totalBytes)
+		}
+		usedBytes = totalBytes
+	}
+	memory.Crash(nil)
+	if sequences := recoverWatermarks(t, memory, wire.LossNone); len(sequences) != peerCount || sequences[peerCount+1] != roundCount {
+		t.Fatalf("recovered %d peers, the last with sequence %d, expected %d and %d", len(sequences), sequences[peerCount+1], peerCount, roundCount)
+	}
+}
+
+func TestWatermarksStayInFramesUntilTheFinalization(t *testing.T) {
+	memory := newTestMemory()
+	require.NoError(t, writeWatermark(openScarceLog(t, memory, false), 2, 1))
+	if paths := listPaths(t, memory, testDirectory, "peer-states"); len(paths) > 0 {
+		t.Fatalf("found %v, which an earlier release would ignore", paths)
+	}
+}
+
+func TestWatermarksSurviveErrorsRestartsAndAPowerLossAtEveryStep(t *testing.T) {
+	runSeeds(t, *seedCount, func(t *testing.T, random *rand.Rand) {
+		memory, durable, isWriting := newTestMemory(), map[wire.HostID]uint64{}, false
+		checkAfterPowerLoss := func() {
+			crashed := memory.Clone()
+			crashed.Crash(random)
+			actual := recoverWatermarks(t, crashed, wire.LossNone)
+			for host, sequence := range durable {
+				if actual[host] < sequence {
+					t.Fatalf("the watermark of host %d has sequence %d, expected at least %d", host, actual[host], sequence)
+				}
+			}
+		}
+		filesystem := vfs.WithFaults(memory, func(vfs.Operation, string) error {
+			if !isWriting {
+				return nil
+			}
+			if checkAfterPowerLoss(); random.IntN(20) == 0 {
+				return syscall.EIO
+			}
+			return nil
+		})
+		log := openScarceLog(t, filesystem, true)
+		for sequence := uint64(1); sequence < 25; sequence++ {
+			isWriting = true
+			host := 2 + wire.HostID(random.IntN(3))
+			if writeWatermark(log, host, sequence) == nil {
+				durable[host] = sequence
+			}
+			switch random.IntN(8) {
+			case 0:
+				_ = log.Write(buildUnsealedBatch(t, 1)) // a failed batch is withdrawn
+			case 1:
+				isWriting = false
+				memory.CloseAll()
+				log, _ = openTestLog(t, newTestOptions(filesystem, random))
+				log.PlanReclamation(Volume{IsScarce: true})
+			}
+			checkAfterPowerLoss()
+		}
+	})
+}
+
+// A recovery's fence, for one, need not be higher than the state that it replaces.
+func TestLaterFrameReplacesThePeerFile(t *testing.T) {
+	memory := newTestMemory()
+	require.NoError(t, writeWatermark(openScarceLog(t, memory, true), 2, 7))
+	memory.Crash(nil)
+	log, _ := openTestLog(t, newTestOptions(memory, newRandom(2)))
+	require.NoError(t, writeWatermark(log, 2, 3), log.Close())
+	requireWatermark(t, memory, wire.LossNone, 3)
+}
+
+func TestPeerFileSurvivesCopiesAndDamage(t *testing.T) {
+	memory := newTestMemory()
+	log := openScarceLog(t, memory, true)
+	require.NoError(t, writeWatermark(log, 2, 1), writeWatermark(log, 2, 2), log.Close())
+	requireWatermark(t, memory.CloneWithNewIdentity(), wire.LossCopied, 2)
+
+	adopted := memory.CloneWithNewIdentity()
+	require.NoError(t, Adopt(adopted, testDirectory))
+	requireWatermark(t, adopted, wire.LossNone, 2)
+
+	damaged := memory.Clone()
+	require.NoError(t, damaged.FlipBit(filepath.Join(testDirectory, peerFileNames[0]), 0))
+	requireWatermark(t, damaged, wire.LossNone, 1)
+
+	destroyCopies(t, memory)
+	locateLastFrame(log).eraseBytes(t, memory)
+	requireWatermark(t, memory, wire.LossDamaged, 2)
+}
+
+func TestPeerFileFromBeforeARestoreIsVoid(t *testing.T) {
+	memory := newTestMemory()
+	require.NoError(t, openScarceLog(t, memory, true).Close())
+	backup := readFiles(t, memory, testDirectory)
+	for _, isRestored := range []bool{false, true} {
+		log, _ := openTestLog(t, newTestOptions(memory, newRandom(2)))
+		log.PlanReclamation(Volume{IsScarce: true})
+		if require.NoError(t, writeBusyEntry(log, 2)); isRestored {
+			require.NoError(t, log.Close())
+			break
+		}
+		require.NoError(t, writeWatermark(log, 2, 7), log.Close())
+		for path, content := range backup {
+			overwriteFile(t, memory, path, content)
+		}
+		require.NoError(t, Adopt(memory, testDirectory))
+	}
+	requireWatermark(t, memory, wire.LossNone, 0)
+}
