@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
@@ -16,6 +18,11 @@ type bodySearch struct {
 	maxSkippedBytes int64
 	// bodies has an element for each run of adjacent records. Its header has only the segment number.
 	bodies []damagedFrame
+	// lastBody is that of the latest frame so far, and precedingChecksum is the checksum before it.
+	lastBody          []byte
+	precedingChecksum uint32
+	// skipsRewrites makes a segment that begins with the records of lastBody supersede that frame, as after a start.
+	skipsRewrites bool
 }
 
 // findHeaderlessBodies returns the bodies of the frames between previous and next, if files hold all their records.
@@ -24,24 +31,40 @@ func findHeaderlessBodies(files []*segmentFile, previous, next *frameHeader) (bo
 	if start.file == nil {
 		return nil, false
 	}
-	search := bodySearch{
-		checksum: previous.bodyChecksum, expectedChecksum: next.precedingChecksum,
-		maxSkippedBytes: int64(next.number-previous.number) * (defaultBlockBytes + frameHeaderBytes),
-	}
-	search.addRecords(start.file, start.offset+start.countFrameBytes(), previous.segmentNumber)
-	// Each later segment starts with one of these frames, except perhaps that of next.
-	lastSegment := min(next.segmentNumber, previous.segmentNumber+next.number-previous.number)
-	for number := previous.segmentNumber + 1; number <= lastSegment; number++ {
-		for _, file := range files {
-			if search.addRecords(file, 0, number) {
-				break
+	// Each later segment starts with one of these frames or a rewrite, except perhaps that of next.
+	hiddenCount := next.number - previous.number - 1
+	lastSegment := min(next.segmentNumber, previous.segmentNumber+2*(hiddenCount+1))
+	for _, skipsRewrites := range []bool{false, true} { // two consecutive frames may also have equal records
+		search := bodySearch{
+			checksum: previous.bodyChecksum, expectedChecksum: next.precedingChecksum,
+			maxSkippedBytes: int64(hiddenCount+1) * (defaultBlockBytes + frameHeaderBytes),
+			lastBody:        start.body, precedingChecksum: previous.precedingChecksum, skipsRewrites: skipsRewrites,
+		}
+		search.addRecords(start.file, start.offset+start.countFrameBytes(), previous.segmentNumber)
+		for number := previous.segmentNumber + 1; number <= lastSegment; number++ {
+			for _, file := range files {
+				if search.addRecords(file, 0, number) {
+					break
+				}
 			}
 		}
+		if search.checksum == search.expectedChecksum {
+			return search.bodies, true
+		}
 	}
-	if search.checksum != search.expectedChecksum {
-		return nil, false
+	return nil, false
+}
+
+// skipRewrite advances scanner over the records of s.lastBody, if they follow as a write to the segment with segmentNumber.
+func (s *bodySearch) skipRewrite(scanner *frameScanner, segmentNumber uint64) (isSkipped bool) {
+	rewrite := slices.Clone(s.lastBody)
+	sealRecords(rewrite, segmentNumber)
+	if data, err := scanner.peekBytes(int64(len(rewrite))); err != nil || len(rewrite) == 0 || !bytes.HasPrefix(data, rewrite) {
+		return false
 	}
-	return search.bodies, true
+	s.checksum = wire.UpdateChecksum(s.precedingChecksum, rewrite)
+	scanner.offset += int64(len(rewrite))
+	return true
 }
 
 // addRecords adds the valid records of a segment from the frame at frameOffset on, and reports whether file has any.
@@ -49,6 +72,7 @@ func (s *bodySearch) addRecords(file *segmentFile, frameOffset int64, segmentNum
 	var scanner frameScanner
 	scanner.selectFile(file)
 	scanner.offset = frameOffset + frameHeaderBytes
+	hasRewrite := s.skipsRewrites && frameOffset == 0 && s.checksum != s.expectedChecksum && s.skipRewrite(&scanner, segmentNumber)
 	var recordEnd int64
 	for skippedBytes := int64(0); skippedBytes < s.maxSkippedBytes && scanner.offset < file.size && s.checksum != s.expectedChecksum; {
 		record := scanner.peekRecord()
@@ -58,14 +82,15 @@ func (s *bodySearch) addRecords(file *segmentFile, frameOffset int64, segmentNum
 		}
 		if scanner.offset != recordEnd {
 			header := frameHeader{segmentNumber: segmentNumber}
+			s.precedingChecksum = s.checksum
 			s.bodies = append(s.bodies, damagedFrame{frame{frameHeader: header, offset: scanner.offset - frameHeaderBytes}, file})
 		}
 		last := &s.bodies[len(s.bodies)-1]
 		last.body, s.checksum = append(last.body, record...), wire.UpdateChecksum(s.checksum, record)
 		scanner.offset += int64(len(record))
-		recordEnd = scanner.offset
+		recordEnd, s.lastBody = scanner.offset, last.body
 	}
-	return recordEnd > 0
+	return hasRewrite || recordEnd > 0
 }
 
 // peekRecord is cutRecord at s.offset. It returns nil after a read error.

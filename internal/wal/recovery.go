@@ -30,6 +30,8 @@ type recovery struct {
 	firstFrames []firstFrame
 	// storedSeal is the result of readSealedFrame.
 	storedSeal progressMarker
+	// sealedBodyChecksum is the bodyChecksum of that frame, unless a release before 0.6.0 has written the seal.
+	sealedBodyChecksum uint32
 
 	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame

@@ -159,7 +159,7 @@ func (r *recovery) applyDamagedLastFrames(s *salvage, lastValid *frame) error {
 	}
 	last := findDamagedFrame(r.files, lastValid.logID, func(header frameHeader) bool { return header.getMarker() == durable })
 	if last.file == nil {
-		return nil
+		return r.applyHeaderlessLastFrames(s, lastValid, durable)
 	}
 	if err = s.applyDamagedFrames(r.files, lastValid, last.frameHeader, false); errors.Is(err, errWideGap) {
 		return nil // the entries up to lastValid stand
@@ -167,6 +167,21 @@ func (r *recovery) applyDamagedLastFrames(s *salvage, lastValid *frame) error {
 		return err
 	}
 	return s.applyDamagedFrame(&last)
+}
+
+// applyHeaderlessLastFrames applies the frames after lastValid up to durable, if the seal shows that all their records are intact.
+func (r *recovery) applyHeaderlessLastFrames(s *salvage, lastValid *frame, durable progressMarker) error {
+	if durable != r.storedSeal {
+		return nil
+	}
+	successor := frameHeader{number: durable.frameNumber + 1, segmentNumber: durable.segmentNumber, precedingChecksum: r.sealedBodyChecksum}
+	bodies, _ := findHeaderlessBodies(r.files, &lastValid.frameHeader, &successor)
+	for i := range bodies {
+		if err := s.applyDamagedFrame(&bodies[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // damagedFrame has a valid header, and a body that is not verified.

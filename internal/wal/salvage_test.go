@@ -136,6 +136,46 @@ func TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeaders(t *testing.T) {
 	}
 }
 
+func TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeadersAroundAStart(t *testing.T) {
+	for commandCount := range 20 {
+		for _, isOriginalDamaged := range []bool{false, true} {
+			f := newSalvageFixture(t)
+			f.writeMembership()
+			for range commandCount + 1 {
+				f.writeCommand()
+			}
+			original := locateLastFrame(f.log)
+			f.restartLog()
+			if f.damageLastHeader(); isOriginalDamaged {
+				require.NoError(t, f.memory.FlipBit(original.path, original.start*8))
+			}
+			for range 2 {
+				f.writeCommand()
+				f.damageLastHeader()
+			}
+			f.writeCommand()
+			f.requireCommandsFrom(2)
+		}
+	}
+}
+
+func TestSoleVoterKeepsTheEntriesOfLastFramesWithDamagedHeaders(t *testing.T) {
+	for commandCount := range 20 {
+		for _, damagedCount := range []int{1, 3} {
+			f := newSalvageFixture(t)
+			f.writeMembership()
+			for range commandCount {
+				f.writeCommand()
+			}
+			for range damagedCount {
+				f.writeCommand()
+				f.damageLastHeader()
+			}
+			f.requireCommandsFrom(2)
+		}
+	}
+}
+
 func TestDeletionInAFrameWithADamagedHeaderTakesEffect(t *testing.T) {
 	f := newSalvageFixture(t)
 	f.writeMembership()
@@ -177,6 +217,27 @@ func TestSoleVoterKeepsItsEntriesAfterDamageBeforeItsLastRecovery(t *testing.T) 
 		f.writeCommandAfterDamage()
 		f.replica++ // as recover does
 		f.writeMembership()
+		f.writeCommand()
+		f.requireCommandsFrom(f.lastIndex)
+	})
+}
+
+// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
+func TestSoleVoterKeepsAStagedEntryWithADamagedHeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "LastIndex is 2, expected LossDamaged and 4", func(t *testing.T) {
+		f := &salvageFixture{t: t, random: newRandom(1), memory: newTestMemory(), replica: 1}
+		options := newTestOptions(f.memory, f.random)
+		options.SegmentBytes, options.BlockBytes = minSegmentBytes, defaultBlockBytes
+		f.log, _ = openTestLog(t, options)
+		f.writeMembership()
+		data := make([]byte, 2*defaultBlockBytes)
+		f.batch.StageData(data, 0, defaultBlockBytes)
+		f.writeCommand()
+		f.lastIndex++
+		f.batch.UseStagedData(data)
+		f.batch.AppendEntries(1, []wire.Entry{{Index: f.lastIndex, Term: 1, Data: data}}, f.lastIndex-1)
+		f.writeBatch()
+		f.damageLastHeader()
 		f.writeCommand()
 		f.requireCommandsFrom(f.lastIndex)
 	})

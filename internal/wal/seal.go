@@ -45,7 +45,7 @@ func (m *metadata) computeRunSealSeed() uint32 { return m.computeSealSeed() ^ m.
 type sealWriter struct {
 	file   vfs.File // nil if the file must be replaced
 	seed   uint32
-	buffer [sealBytes]byte
+	buffer [sealBytes + 4]byte
 	// nextSlot is the block that the last sealed frame has not used.
 	nextSlot int64
 	// isLastFrameUnsealed may be set together with isLastFrameBuffered: Log.frameBuffer is nil, or holds that whole frame.
@@ -56,7 +56,7 @@ type sealWriter struct {
 	isUnlinked atomic.Bool
 }
 
-// readSealedFrame returns the latest frame with a valid seal, or zero. An unreadable seal counts as an invalid one.
+// readSealedFrame returns the latest frame with a valid seal, or zero, and sets r.sealedBodyChecksum. An unreadable seal counts as an invalid one.
 func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 	if len(r.listing.markers) != 1 { // a restore over the files may have left the seals of a later state
 		return sealed, nil
@@ -72,7 +72,7 @@ func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 		isValid := checksum == wire.UpdateChecksum(r.metadata.computeRunSealSeed(), body) ||
 			checksum == wire.UpdateChecksum(r.metadata.computeSealSeed(), body)
 		if isValid && next.frameNumber > sealed.frameNumber {
-			sealed = next
+			sealed, r.sealedBodyChecksum = next, d.ReadFixed32()
 		}
 	}
 	return sealed, err
@@ -145,7 +145,9 @@ func (l *Log) replaceSealFile() error {
 // encodeSeal returns a slice of s.buffer.
 func (s *sealWriter) encodeSeal(header *frameHeader) []byte {
 	body := wire.AppendFixed64(wire.AppendFixed64(s.buffer[:0], header.number), header.segmentNumber)
-	return binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
+	seal := binary.LittleEndian.AppendUint32(body, wire.UpdateChecksum(s.seed, body))
+	// Earlier releases ignore this field. It needs no checksum, because a wrong value matches no records.
+	return binary.LittleEndian.AppendUint32(seal, header.bodyChecksum)
 }
 
 func (s *sealWriter) closeFile() error {

@@ -24,7 +24,17 @@ the first header's checksum to the one that the second expects. That proves that
 **Tests.** `TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup`, `TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeaders`, `TestDeletionInAFrameWithADamagedHeaderTakesEffect`.
 Several tests hid a frame by flipping a bit of its header, which no longer hides it. They now damage its records too, and assert the same.
 
+A model that tested that fix on real processes found two more cases. Neither costs anything without damage, except 4 bytes in each seal.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| The first three headers after a start: 20 of 101 commands remained | The chain began after the superseded original, and then added the rewrite's records again | A second search lets a segment that begins with the records of the previous frame supersede that | `TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeadersAroundAStart` |
+| The header of a last frame without a copy | No later header held its checksum | The seal now holds it, after the bytes that earlier releases read | `TestSoleVoterKeepsTheEntriesOfLastFramesWithDamagedHeaders` |
+
 ## Open
+
+A damaged header still hides a staged frame: `TestSoleVoterKeepsAStagedEntryWithADamagedHeader`. The search skips only one block for each frame, and the gap before a staged one is longer.
+Without that bound, it would compute a checksum of up to a segment at many offsets of every file.
 
 Two consecutive frames that have lost both their headers and records still end the join: `TestSoleVoterKeepsItsEntriesAfterTwoErasedFramesOfAnotherGroup`. (a) They held entries of another group.
 (b) They held the deletion of the group, and a new group with as many entries. Only a checksum of the lost bytes differs between the two, so no reader of this format can tell them apart.
