@@ -141,6 +141,7 @@ type Config struct {
 	// SealEveryWrite writes every batch of the log twice, so that no committed entry is lost even if all hosts find their
 	// last write damaged after a power loss. By default that holds for any minority of a group's voters, and a busy host
 	// writes half as many bytes; see docs/promises.md. Set it on all hosts if a majority of their disks can fail together.
+	// A batch for whose copy the volume has no space is written once, and damage to it is reported instead of repaired.
 	SealEveryWrite bool
 	// DisableRelays keeps this host from routing around a dead link through a third host, and from relaying for others.
 	DisableRelays bool

@@ -219,7 +219,7 @@ type HostState struct {
 	AnsweredVoters []HostID
 	// IsProtocol6Finalized says that the cluster refuses protocol version 5, so that the host may use tagged fields.
 	IsProtocol6Finalized bool
-	// IsProtocol7Finalized only makes the builds of protocol version 6 refuse the directory.
+	// IsProtocol7Finalized makes the builds of protocol version 6 refuse the directory, so the log may use files that they ignore.
 	IsProtocol7Finalized bool
 	// IsFormat1 says that the record ends after Boots, and HadLosses that such a record noted a loss of data.
 	IsFormat1, HadLosses bool
