@@ -37,6 +37,7 @@ until a follower has matched, and again after it restarts. In the steady state a
 - Two leaders of one term, if either replica lacks that term's id: its first entry is in a snapshot that an earlier release
   has stored. Snapshots [now store the ids](bugs/silent-log-conflict.md).
 - A replica that restarts accepts such a leader's entries until its replay reaches the id. It halts before it applies them.
+  Likewise, [the followers of a restarted leader](bugs/leader-elected-before-its-replay.md) halt only when its replay reaches the id.
 - A conflict that lies wholly in entries that the leader has compacted, in terms that it no longer lists
   ([now only after 256 terms](bugs/snapshot-overwrites-a-conflict.md)). The follower
   installs the snapshot, so the states agree, but its own entries are lost without a report.

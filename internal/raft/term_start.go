@@ -36,10 +36,12 @@ func (r *Replica) findTermStart(term uint64) (i int, isKnown bool) {
 
 // listTermStarts returns the starts for a message to f: those from firstTerm on until f has matched this leader's log,
 // and then none. A restarted follower gets all of them again until it has replayed its log, because an earlier run may
-// have acknowledged entries before its replay reached the ids.
+// have acknowledged entries before its replay reached the ids. So does every follower after the leader's own replay has
+// reached an id, until it has answered leadership.startsRound.
 func (r *Replica) listTermStarts(f *follower, firstTerm uint64) []wire.TermStart {
 	oldest := max(0, len(r.termStarts)-maxTermStarts)
 	switch {
+	case f.round < r.leadership.startsRound:
 	case f.match < r.leadership.firstIndex:
 		i, _ := r.findTermStart(firstTerm)
 		return r.termStarts[max(i, oldest):]
@@ -165,10 +167,20 @@ func (r *Replica) recordTermStart(start wire.TermStart) bool {
 // ObserveEntries learns the term ids in entries of this replica's log, which the loop has read from disk. It reports
 // false if one differs from what a leader has said, which halts the replica.
 func (r *Replica) ObserveEntries(entries []wire.Entry) bool {
+	hasNewStart := false
 	for i := range entries {
-		if entries[i].Kind == wire.EntryNoop && !r.observeNoop(&entries[i]) {
-			return false
+		if start, isStart := entries[i].GetTermStart(); isStart {
+			_, isKnown := r.findTermStart(start.Position.Term)
+			hasNewStart = hasNewStart || !isKnown
+			if !r.recordTermStart(start) {
+				return false
+			}
 		}
+	}
+	// A leader that was elected before its replay has let the followers match without these ids.
+	if l := r.leadership; l != nil && hasNewStart {
+		l.startsRound = l.reads.round + 1
+		r.startRound()
 	}
 	return true
 }
