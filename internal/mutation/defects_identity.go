@@ -51,7 +51,7 @@ var wholeHostDefects = []defect{
 	{"moved sole voter serves without a command", "loop/identity.go", "l.peers.AwaitAdoption()", ""},
 	{"moved directory dials without a command", "catalog/identity/addresses.go", "if r.adoptionErr != nil {", "if false {"},
 	{"moved directory answers without a command", "catalog/identity/handshake.go", "if r.adoptionErr != nil {", "if false {"},
-	{"drill keeps the cluster id", "wal/cluster_id.go", "r.metadata.clusterID = clusterID", ""},
+	{"drill keeps the cluster id", "wal/cluster_id.go", "= clusterID, formatVersion", "= r.metadata.clusterID, formatVersion"},
 	{"second cluster serves beside a larger one", "catalog/agent.go", "a.haltBesideSecondCluster()\n\ta.sep", "a.sep"},
 	{
 		"restart ends the halt of a second cluster", "catalog/identity/foreign.go",
