@@ -225,7 +225,7 @@ func (a *Agent) observeHost(host loop.HostSummary) {
 	}
 	if host.Incarnation != previous.Incarnation {
 		a.joinedAt = a.now
-		a.registry.SetIncarnation(host.Incarnation, a.environment.GetUnixMicroseconds())
+		a.registry.SetIncarnation(host.Incarnation)
 		a.abandonExchange()
 		a.surveys.discovery = survey{}
 		if host.Incarnation != wire.InheritedIncarnation {

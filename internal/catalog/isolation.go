@@ -58,7 +58,7 @@ func (a *Agent) describeIsolation() error {
 	if len(agreeing) == len(hosts) {
 		return fmt.Errorf("this host is empty, and joins the cluster of hosts %v once its catalog has a leader, "+
 			"or a group has one and a second host with data, or every peer, answers "+
-			"(remove hosts that it has declared lost, or has met in a later cluster, from --peers), "+
+			"(remove hosts that it has declared lost from --peers), "+
 			"or `termraft members add` or `add-non-voter` adds it, even again; "+
 			"their status says whether the groups have lost their majority", hosts)
 	}

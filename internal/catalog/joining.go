@@ -14,9 +14,7 @@ func (a *Agent) collectJoinEvidence(from wire.HostID, incarnation uint64, m *mes
 	case m.Survey != nil && m.Survey.IsInvitation:
 		a.environment.PostEvent(loop.AcceptInvitation{Incarnation: incarnation})
 	case answer != nil && firstID != 0 && answer.ID >= firstID && answer.ID <= a.surveys.lastID:
-		a.environment.PostEvent(loop.RecordLostHosts{
-			Peer: from, Incarnation: incarnation, Hosts: answer.LostHosts, SuccessorHosts: answer.SuccessorHosts,
-		})
+		a.environment.PostEvent(loop.RecordLostHosts{Peer: from, Incarnation: incarnation, Hosts: answer.LostHosts})
 	case a.getContact(from).incarnation != incarnation:
 		a.sendSurvey(from, surveyRequest{}) // the next round of the discovery may be an election timeout away
 	}

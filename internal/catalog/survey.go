@@ -49,8 +49,6 @@ type surveyAnswer struct {
 	PromisedVersion uint64 `json:"promised_version,omitempty"`
 	// LostHosts tells an empty asker which hosts are declared lost.
 	LostHosts []wire.HostID `json:"lost_hosts,omitempty"`
-	// SuccessorHosts tells it which hosts were last met in a later cluster with the same id.
-	SuccessorHosts []wire.HostID `json:"successor_hosts,omitempty"`
 	// RunningHost is the host of the probeRequest, if that runs with its data.
 	RunningHost wire.HostID `json:"running,omitempty"`
 	// FormerGroup and RestoreComparison answer surveyRequest.FormerGroup and RestoredLineages.
@@ -197,7 +195,7 @@ func (a *Agent) answerSurvey(from wire.HostID, request *surveyRequest) {
 	}
 	m.SurveyAnswer.PromisedVersion = a.answerPromise(request.PromisedVersion)
 	if a.getContact(from).incarnation == 0 {
-		m.SurveyAnswer.LostHosts, m.SurveyAnswer.SuccessorHosts = a.registry.ListLostHosts(), a.registry.ListSuccessorHosts()
+		m.SurveyAnswer.LostHosts = a.registry.ListLostHosts()
 	}
 	if request.Probe != nil {
 		m.SurveyAnswer.RunningHost = a.answerProbe(request.Probe)

@@ -83,16 +83,15 @@ type AcceptInvitation struct{ Incarnation uint64 }
 
 func (event AcceptInvitation) handle(l *Loop) { l.peers.JoinUnlessDisputed(event.Incarnation) }
 
-// RecordLostHosts passes on the answer of Peer that the cluster with Incarnation has declared Hosts lost, and has met
-// SuccessorHosts in a later cluster.
+// RecordLostHosts passes on the answer of Peer that the cluster with Incarnation has declared Hosts lost.
 type RecordLostHosts struct {
-	Peer                  wire.HostID
-	Incarnation           uint64
-	Hosts, SuccessorHosts []wire.HostID
+	Peer        wire.HostID
+	Incarnation uint64
+	Hosts       []wire.HostID
 }
 
 func (event RecordLostHosts) handle(l *Loop) {
-	l.peers.RecordLostHosts(l.peers.GetPeer(l.environment.GetLink(event.Peer)), event.Incarnation, event.Hosts, event.SuccessorHosts)
+	l.peers.RecordLostHosts(l.peers.GetPeer(l.environment.GetLink(event.Peer)), event.Incarnation, event.Hosts)
 }
 
 // admitUninitialized applies peer.Table.AdmitUninitialized to the current message.

@@ -52,8 +52,6 @@ type joinEvidence struct {
 	// hasListedLostHosts says that lostHosts holds the hosts that the cluster has declared lost.
 	hasListedLostHosts bool
 	lostHosts          []wire.HostID
-	// successorHosts, which comes with lostHosts, holds those that the peer has met in a later cluster with the same id.
-	successorHosts []wire.HostID
 }
 
 // getJoinEvidence returns the evidence for the incarnation that p has now.
@@ -84,12 +82,11 @@ func (t *Table) joinIfConfigured(incarnation uint64) {
 	}
 }
 
-// RecordLostHosts stores the answer of p that the cluster with incarnation has declared hosts lost, and that p has met
-// successorHosts in a later one.
-func (t *Table) RecordLostHosts(p *Peer, incarnation uint64, hosts, successorHosts []wire.HostID) {
+// RecordLostHosts stores the answer of p that the cluster with incarnation has declared hosts lost.
+func (t *Table) RecordLostHosts(p *Peer, incarnation uint64, hosts []wire.HostID) {
 	if t.GetIncarnation() == 0 && p.incarnation == incarnation {
 		evidence := p.getJoinEvidence()
-		evidence.hasListedLostHosts, evidence.lostHosts, evidence.successorHosts = true, hosts, successorHosts
+		evidence.hasListedLostHosts, evidence.lostHosts = true, hosts
 		t.joinIfConfigured(incarnation)
 	}
 }
@@ -97,7 +94,7 @@ func (t *Table) RecordLostHosts(p *Peer, incarnation uint64, hosts, successorHos
 // isConfiguredCluster reports whether the running peers show that the cluster with incarnation serves, and is the configured one.
 func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 	var cluster joinEvidence
-	var runningCount, memberCount, configuredMemberCount, answerCount int
+	var runningCount, memberCount, configuredMemberCount int
 	silentHosts := slices.Clone(t.configuredPeers)
 	for _, p := range t.peers {
 		if !t.isRunning(p) {
@@ -115,10 +112,7 @@ func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 		evidence := p.getJoinEvidence()
 		cluster.hasQuorum = cluster.hasQuorum || evidence.hasQuorum
 		cluster.isCatalogServing = cluster.isCatalogServing || evidence.isCatalogServing
-		if evidence.hasListedLostHosts {
-			answerCount++
-		}
-		cluster.successorHosts = append(cluster.successorHosts, evidence.successorHosts...)
+		cluster.hasListedLostHosts = cluster.hasListedLostHosts || evidence.hasListedLostHosts
 		cluster.lostHosts = append(cluster.lostHosts, evidence.lostHosts...)
 	}
 	// An empty peer is no evidence for a cluster, but neither can it be a host of another one.
@@ -127,14 +121,9 @@ func (t *Table) isConfiguredCluster(incarnation uint64) bool {
 	}
 	// A sole voter leads its group without any other host, even after its cluster has been retired.
 	isServing := cluster.isCatalogServing || cluster.hasQuorum && memberCount > 1
-	// Only the acceptor of a refused handshake learns of the successor, so one of two hosts may know nothing.
-	successorHosts := slices.DeleteFunc(slices.Clone(silentHosts), func(host wire.HostID) bool { return !slices.Contains(cluster.successorHosts, host) })
-	if answerCount < min(2, memberCount) || len(successorHosts) >= memberCount {
-		return false
-	}
 	// The hosts that a cluster has declared lost may have begun its successor, unless they are the smaller part.
 	lostHosts := slices.DeleteFunc(silentHosts, func(host wire.HostID) bool { return !slices.Contains(cluster.lostHosts, host) })
-	return isServing && (len(lostHosts) == 0 || runningCount >= max(2, len(lostHosts)))
+	return isServing && cluster.hasListedLostHosts && (len(lostHosts) == 0 || runningCount >= max(2, len(lostHosts)))
 }
 
 // JoinUnlessDisputed takes incarnation, unless a running peer has a different one, or a peer has yet to answer.

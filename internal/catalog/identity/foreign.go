@@ -23,27 +23,6 @@ func (r *Registry) recordForeignHost(host wire.HostID, incarnation uint64) {
 	}
 }
 
-// storeSuccessorStatus sets PeerRecord.IsInSuccessor for host, which has sent g, unless that host is unknown. Only the retired
-// side of two clusters sets it. See journal/bugs/retired-hosts-forget-their-successor.md.
-func (r *Registry) storeSuccessorStatus(host wire.HostID, g *HandshakeInfo) {
-	r.UpdatePeer(host, func(peer *PeerRecord) {
-		isForeign := g.Incarnation != r.incarnation && g.Incarnation != 0 && r.incarnation != 0
-		peer.IsInSuccessor = isForeign && g.InitializedAt > r.content.InitializedAt && (*peer != PeerRecord{} || r.config.Peers[host] != "")
-	})
-}
-
-// ListSuccessorHosts returns the hosts with PeerRecord.IsInSuccessor that are not decommissioned.
-func (r *Registry) ListSuccessorHosts() (hosts []wire.HostID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for host, peer := range r.content.Peers {
-		if peer.IsInSuccessor && !peer.IsDecommissioned {
-			hosts = append(hosts, host)
-		}
-	}
-	return catalogstate.SortHosts(hosts)
-}
-
 // findExpectingHosts returns the hosts of another cluster to which this host should belong, or nil. The caller holds the mutex.
 func (r *Registry) findExpectingHosts() []wire.HostID {
 	clusters := map[uint64][]wire.HostID{}

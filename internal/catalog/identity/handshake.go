@@ -14,8 +14,6 @@ type HandshakeInfo struct {
 	Address     string            `json:"address,omitempty"`
 	IsNew       bool              `json:"new,omitempty"`
 	JoinedAt    wire.CatalogStamp `json:"joined_at,omitzero"`
-	// InitializedAt is that of Content.
-	InitializedAt uint64 `json:"initialized_at,omitempty"`
 	// Process is random for each run of the host.
 	Process uint64 `json:"process,omitempty"`
 	// DirectoryToken, IsCopy, IsClone and Branch are those of Content.
@@ -53,7 +51,6 @@ func (r *Registry) buildHandshakeInfo() *HandshakeInfo {
 		Process: r.config.Process, IsCopy: r.content.IsCopy, IsClone: r.content.IsClone, Rules: catalogstate.CurrentRules,
 		DirectoryToken: r.content.DirectoryToken, Branch: r.content.Branch, HistoryID: r.content.History.ID,
 		IsAddressUnconfirmed: r.isAddressUnconfirmed, FormerName: r.content.FormerName, Moves: r.content.Moves,
-		InitializedAt: r.content.InitializedAt,
 	}
 }
 
@@ -78,7 +75,6 @@ func (r *Registry) CheckHandshakeInfo(host wire.HostID, data []byte) error {
 		}
 		return nil
 	}
-	r.storeSuccessorStatus(host, &g)
 	if err := r.CheckAdmission(host, &g); err != nil {
 		return err
 	}
@@ -136,13 +132,9 @@ func DescribeDeclaredLoss(host wire.HostID) error {
 		"(BackupOptions.AllowStale) before you empty its data directory to let it rejoin", host, wire.ErrHostLost)
 }
 
-// SetIncarnation sets the incarnation that this host announces in its handshakes. now is the Unix time in microseconds.
-func (r *Registry) SetIncarnation(incarnation, now uint64) {
+// SetIncarnation sets the incarnation that this host announces in its handshakes.
+func (r *Registry) SetIncarnation(incarnation uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.incarnation == 0 && r.content.IsNew {
-		r.content.InitializedAt = now
-		r.revision++
-	}
 	r.incarnation = incarnation
 }

@@ -90,8 +90,6 @@ type Content struct {
 	// IsNew says that the directory began empty and has not joined a catalog. JoinedAt is when it did.
 	IsNew    bool              `json:"new,omitempty"`
 	JoinedAt wire.CatalogStamp `json:"joined_at,omitzero"`
-	// InitializedAt is the Unix time in microseconds at which the directory got its incarnation, or zero under an earlier release.
-	InitializedAt uint64 `json:"initialized_at,omitempty"`
 	// IsDeclaredLost and IsDecommissioned say that a peer has refused this directory for that reason.
 	IsDeclaredLost   bool `json:"declared_lost,omitempty"`
 	IsDecommissioned bool `json:"decommissioned,omitempty"`
@@ -182,8 +180,6 @@ type PeerRecord struct {
 	MetInHistoryID uint64 `json:"met_in,omitempty"`
 	// Move is from the peer's last handshake that had one.
 	Move peerMove `json:"move,omitzero"`
-	// IsInSuccessor says that the peer's last handshake was of another cluster with the same id, and of a younger directory.
-	IsInSuccessor bool `json:"in_successor,omitempty"`
 	// State is empty unless a catalog has sent the peer's record.
 	State catalogstate.HostState `json:"state,omitempty"`
 	catalogstate.Exclusion
