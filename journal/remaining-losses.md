@@ -104,9 +104,11 @@ Test: `TestRecoveryLosesNoEntryThatOnlyTheLostHostsHad`.
 
 ## Retired clusters and copies
 
-### An empty host beside retired hosts that have met their successor: fixed
+### An empty host beside retired hosts that have met their successor: open
 
-[The second fix](bugs/retired-hosts-forget-their-successor.md) orders the two clusters. It needs a successor that 0.6.0 has initialized, and retired hosts that are fewer than the others.
+[Two fixes](bugs/retired-hosts-forget-their-successor.md) each stalled a healthy majority, and were undone. The second looks repairable.
+
+Tests: `TestEmptyHostDoesNotJoinRetiredHostsThatHaveMetTheirSuccessor`, `TestEmptyPeersAreNoEvidenceForRetiredHosts`.
 
 ### An empty host beside retired hosts that have not: impossible
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,21 +12,22 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/netfault"
 	"github.com/lorimer-scheduling/termraft/remote"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // newClient returns a further client, which calls onWrite before each write to the host.
-func (f *lateCopyFixture) newClient(config ClientConfig, onWrite func()) *Client {
+func (f *lateCopyFixture) newClient(config ClientConfig, onWrite func([]byte)) *Client {
 	config.Seeds, config.ElectionTimeout = []string{memoryServerAddress}, time.Second
 	config.Dial = func(ctx context.Context, _ termraft.HostID, address string) (net.Conn, error) {
 		conn, err := f.network.Dial(ctx, "further-client", address)
 		if err != nil {
 			return nil, err
 		}
-		return netfault.DropWrites(conn, func([]byte) bool {
-			onWrite()
+		return netfault.DropWrites(conn, func(data []byte) bool {
+			onWrite(data)
 			return false
 		}), nil
 	}
@@ -33,12 +35,21 @@ func (f *lateCopyFixture) newClient(config ClientConfig, onWrite func()) *Client
 }
 
 // See journal/bugs/burst-fails-on-stale-lease-clocks.md. The burst takes several leases, but less than RetryTimeout.
-func TestBurstOfSubmitsCommitsWithAShortLease(t *testing.T) {
-	const submitCount, windowSize, syncDuration, leaseDuration = 400, 4, 50 * time.Millisecond, time.Second
+func TestBurstOfSubmitsCommitsWithAShortLease(t *testing.T) { checkBurstOfSubmits(t, 4, 0) }
+
+func TestBurstWithinTheWindowCommitsWithAShortLease(t *testing.T) {
+	knownissue.ExpectFailure(t, "refusals of a stale lease clock", func(t *testing.T) { checkBurstOfSubmits(t, 0, 10*time.Millisecond) })
+}
+
+// checkBurstOfSubmits sends each command in sendDuration. windowSize is MaxInFlightPerGroup.
+func checkBurstOfSubmits(t *testing.T, windowSize int, sendDuration time.Duration) {
+	const submitCount, syncDuration, leaseDuration = 400, 50 * time.Millisecond, time.Second
 	synctest.Test(t, func(t *testing.T) {
 		f := newLateCopyFixture(t)
 		var attempts attemptLog
-		client := f.newClient(ClientConfig{MaxInFlightPerGroup: windowSize, ObserveAttempt: attempts.addAttempt}, func() {})
+		client := f.newClient(ClientConfig{MaxInFlightPerGroup: windowSize, ObserveAttempt: attempts.addAttempt}, func(data []byte) {
+			time.Sleep(time.Duration(bytes.Count(data, []byte("task-"))) * sendDuration)
+		})
 		f.SetDiskHook(1, func(operation vfs.Operation, _ string) error {
 			if operation == vfs.OperationSync {
 				time.Sleep(syncDuration)
@@ -71,7 +82,7 @@ func TestRetryFromACallbackReadsTheLeaseClockAgain(t *testing.T) {
 	const missingGroup, retryCount = testGroup + 1, 10
 	synctest.Test(t, func(t *testing.T) {
 		var writeCount atomic.Int64
-		client := newLateCopyFixture(t).newClient(ClientConfig{}, func() { writeCount.Add(1) })
+		client := newLateCopyFixture(t).newClient(ClientConfig{}, func([]byte) { writeCount.Add(1) })
 		request := Request{Group: missingGroup, Command: AppendRegisterWorker(nil, "w", 1)}
 		var writeCounts []int64 // at each response
 		result := make(chan error, 1)

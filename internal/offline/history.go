@@ -19,9 +19,9 @@ type history struct {
 	ambiguous []survivingReplica
 }
 
-// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas. A history
-// with ambiguous replicas comes with an error.
-func selectHistory(replicas []survivingReplica) (history, error) {
+// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas, unless all its known
+// voters are among lostHosts. A history with ambiguous replicas comes with an error.
+func selectHistory(replicas []survivingReplica, lostHosts []wire.HostID) (history, error) {
 	var h history
 	var ambiguityErr error
 	var remaining []survivingReplica
@@ -62,8 +62,10 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 				newest.host.HostID, replica.host.HostID)
 		}
 	}
-	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name.
-	if !slices.ContainsFunc(h.listReplicas(), func(r survivingReplica) bool { return !r.isFormerMember() }) {
+	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name. But if all those
+	// that they name are lost, they may have the last copy, which their hosts would delete. A promotion asks the other hosts first.
+	if !slices.ContainsFunc(h.listReplicas(), func(r survivingReplica) bool { return !r.isFormerMember() }) &&
+		(newest.Group == wire.CatalogGroup || ambiguityErr != nil || !newest.hasOnlyLostSuccessors(lostHosts)) {
 		return history{}, ambiguityErr
 	}
 	return h, ambiguityErr
@@ -72,6 +74,12 @@ func selectHistory(replicas []survivingReplica) (history, error) {
 func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.candidates, h.superseded) }
 
 func (r survivingReplica) isFormerMember() bool { return r.State.Removed || !r.HasHost(r.host.HostID) }
+
+// hasOnlyLostSuccessors reports whether r has the entry that removed its host from the voters, and the remaining ones are all
+// in lostHosts.
+func (r survivingReplica) hasOnlyLostSuccessors(lostHosts []wire.HostID) bool {
+	return len(r.Voters) > 0 && !slices.ContainsFunc(r.Voters, func(voter wire.Member) bool { return !slices.Contains(lostHosts, voter.Host) })
+}
 
 func (r survivingReplica) isSoleVoter() bool {
 	return len(r.Voters) == 1 && r.Voters[0].Host == r.host.HostID

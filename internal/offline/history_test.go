@@ -40,7 +40,7 @@ func TestAdjacentCountersAloneSupersedeNoReplica(t *testing.T) {
 			h, err := selectHistory([]survivingReplica{
 				buildSurvivor(1, wire.MakeLineage(10, 0), test.firstStarts...),
 				buildSurvivor(2, wire.MakeLineage(11, test.secondRandom), test.secondStarts...),
-			})
+			}, nil)
 			switch {
 			case test.expectedSource == 0:
 				if err == nil || !strings.Contains(err.Error(), "start host 1") {
@@ -65,7 +65,7 @@ func TestConflictWithARecoveryByAnEarlierReleaseIsRefused(t *testing.T) {
 	} {
 		_, err := selectHistory([]survivingReplica{
 			buildSurvivor(1, wire.MakeLineage(11, 0), termStarts[0]...), buildSurvivor(2, wire.MakeLineage(11, 1<<63), termStarts[1]...),
-		})
+		}, nil)
 		if err == nil || !strings.Contains(err.Error(), "unrelated groups") {
 			t.Errorf("%s: the error is %v, expected a refusal", name, err)
 		}

@@ -114,7 +114,7 @@ func (p *groupPlan) selectRetention(replica survivingReplica) wire.Retention {
 
 // decideGroup may return a history together with an error.
 func (p *recoveryPlanner) decideGroup(id wire.GroupID) (plan groupPlan, err error) {
-	if plan.history, err = selectHistory(p.replicas[id]); len(plan.candidates) == 0 {
+	if plan.history, err = selectHistory(p.replicas[id], p.options.LostHosts); len(plan.candidates) == 0 {
 		return plan, err
 	}
 	plan.source = selectNewest(plan.candidates)

@@ -8,4 +8,6 @@
 - **Fix:** A command gets the latest clock when it leaves the window's queue, through `remote.Request.UpdateData`. No attempt has been sent by then.
   A second queue in the scheduler's client was rejected: it would repeat the window, and let reads overtake commands.
 - **Cost:** An allocation for each command other than a renewal, and a copy of a queued one if the clock has advanced.
+- **Open:** A model that tested this found that the commands within the window still age. On a link of 100 Mbit/s, with a lease of 1 s and the default window, 77% of 6,000
+  submits of 10 KB failed. The window would need a bound in bytes. `TestBurstWithinTheWindowCommitsWithAShortLease` is expected to fail.
 - **Test:** `TestBurstOfSubmitsCommitsWithAShortLease` fails without the fix: 352 of its 400 submits do.

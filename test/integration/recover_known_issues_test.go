@@ -86,3 +86,40 @@ func TestEmptiedMemberRejoinsASoleVoterByItself(t *testing.T) {
 		runWithEmptiedNonVoter(t, func(*directoryCluster) {})
 	})
 }
+
+// See journal/bugs/refilled-disk-does-not-rejoin-a-recovery.md.
+func TestRefilledDiskThatIsNoMemberGivesWayToARecoveredGroup(t *testing.T) {
+	knownissue.ExpectFailure(t, "different group with this id", func(t *testing.T) {
+		runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+			c.checkError(c.getGroup(1, 1).TransferLeadership(c.newContext(), 1))
+			c.wipeHosts(2, 3)
+			c.startHosts(2, 3)
+			time.Sleep(2 * recoveryBound)
+			c.stopHosts(2, 3)
+			c.recoverSurvivors([]hostID{1}, 2, 3)
+			c.waitForCommands(1, 1, "first")
+			c.checkError(c.getGroup(1, 1).RemoveMember(c.newContext(), 2))
+			c.startHosts(2)
+			time.Sleep(4 * recoveryBound)
+			c.checkError(c.hosts[2].WaitReady(c.newContext()))
+		})
+	})
+}
+
+// See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
+func TestRecoveryPromotesAFormerMemberThatHasOnlyHeardOfItsRemoval(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 5 promotes and discards [0 0] replicas", func(t *testing.T) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			c.stopHosts(5)
+			c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
+			time.Sleep(recoveryBound)
+			c.startHosts(5)
+			c.waitWithin(2*recoveryBound, "host 5 knows of its removal", func() bool {
+				group := c.getGroup(5, 1)
+				return group != nil && group.Status().Removed
+			})
+			c.stopHosts(5, 6, 7)
+			c.expectRecovery(5, nil, listHosts(6, 7), 1, 0)
+		})
+	})
+}

@@ -182,3 +182,16 @@ func TestRefilledDatabasesRejoinARecoveredGroup(t *testing.T) {
 		c.expectCommandsEverywhere("first", "second")
 	})
 }
+
+// See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
+func TestRecoveryPromotesAFormerMemberIfAllItsSuccessorsAreLost(t *testing.T) {
+	runManagedDeployment(t, 7, func(c *directoryCluster) {
+		c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
+		c.waitWithin(electionTimeout, "host 5 knows of its removal", func() bool { return c.getGroup(5, 1).Status().Removed })
+		c.stopHosts(5, 6, 7)
+		c.expectRecovery(5, nil, listHosts(6, 7), 1, 0)
+		c.startHosts(5)
+		time.Sleep(4 * recoveryBound)
+		c.waitForCommands(5, 1, "first")
+	})
+}
