@@ -14,7 +14,7 @@ import (
 func (l *Loop) compactTombstone(r *replica) {
 	s := &r.stored
 	hasWrite := r.isWriteQueued || !r.raft.IsStateDurable() || s.isPostponed || s.hasSnapshot() ||
-		s.deletions != nil || s.writingDeletions != nil
+		s.deletions != nil || s.writingDeletions != nil || s.heldDeletions != nil
 	if !r.isTombstone() || hasWrite || r.id == wire.CatalogGroup || l.replicas[r.id] != r {
 		return
 	}

@@ -195,3 +195,19 @@ func TestRecoveryPromotesAFormerMemberIfAllItsSuccessorsAreLost(t *testing.T) {
 		c.waitForCommands(5, 1, "first")
 	})
 }
+
+// A replay of entries would replace the stored log with a prefix, while the recovered group has one copy.
+func TestStoppedReplicaThatGivesWayWaitsForASnapshot(t *testing.T) {
+	runDeployment(t, 3, placement{1: listHosts(1, 3)}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).TransferLeadership(c.newContext(), 1))
+		c.wipeHosts(2, 3)
+		c.startHosts(2, 3)
+		time.Sleep(2 * recoveryBound)
+		c.recoverSurvivors([]hostID{1}, 2, 3)
+		c.waitWithin(4*recoveryBound, "host 2 has stopped its replica", func() bool { return c.getGroup(2, 1) == nil })
+		time.Sleep(recoveryBound)
+		snapshotCount := c.hosts[2].Stats().SnapshotsReceived
+		c.waitForCommands(2, 1, "first")
+		expectEqual(c.T, "the number of snapshots that host 2 has received", c.hosts[2].Stats().SnapshotsReceived-snapshotCount, 1)
+	})
+}
