@@ -17,8 +17,12 @@ func (s *script) getImpairment(id wire.HostID) leadership.Impairment {
 
 // freezeRepeatedly pauses host id for half of each period, until duration has passed.
 func (s *script) freezeRepeatedly(id wire.HostID, period, duration time.Duration) {
+	s.pauseRepeatedly(id, period/2, period, duration)
+}
+
+func (s *script) pauseRepeatedly(id wire.HostID, pause, period, duration time.Duration) {
 	for delay := s.drawDuration(period); delay < duration; delay += period {
-		s.schedule(delay, func() { s.getHost(id).process.pause(period / 2) })
+		s.schedule(delay, func() { s.getHost(id).process.pause(pause) })
 	}
 }
 
@@ -69,13 +73,15 @@ func TestHostThatKeepsRestartingIsGivenNoLeadership(t *testing.T) {
 	})
 }
 
-// imposeCPUQuota stops host id for 55 of about every 100 ms, which is too short for a freeze or a suspicion. The periods
-// differ, because a host that always runs while the others are stopped is slower than they are.
+// imposeCPUQuota stops host id for 55 of about every 100 ms, which is too short for a freeze, and rarely causes a suspicion.
+// The periods differ, because a host that always runs while the others are stopped is slower than they are.
 func (s *script) imposeCPUQuota(id wire.HostID, duration time.Duration) {
-	period := time.Duration(90+5*id) * time.Millisecond
-	for delay := s.drawDuration(period); delay < duration; delay += period {
-		s.schedule(delay, func() { s.getHost(id).process.pause(55 * time.Millisecond) })
-	}
+	s.pauseRepeatedly(id, 55*time.Millisecond, time.Duration(90+5*id)*time.Millisecond, duration)
+}
+
+// imposeShortCPUQuota stops host id for the same share of the time. No pause outlasts the 40 ms in which a probe needs its answer.
+func (s *script) imposeShortCPUQuota(id wire.HostID, duration time.Duration) {
+	s.pauseRepeatedly(id, 33*time.Millisecond, 60*time.Millisecond, duration)
 }
 
 func (s *script) slowDownApply(id wire.HostID, duration time.Duration) {
@@ -94,16 +100,45 @@ var mildFaults = map[string]func(*script, wire.HostID, time.Duration){
 	"CPU quota": (*script).imposeCPUQuota, "slow Apply": (*script).slowDownApply,
 }
 
+// expectSlowHostToLeadNothing starts a fault of 20 s on host 2, and allows 2 s for isHandedOver.
+func (s *script) expectSlowHostToLeadNothing(startFault func(*script, wire.HostID, time.Duration), isHandedOver func() bool) {
+	s.startClients()
+	s.waitUntil(10*electionTimeout, "host 2 leads", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+	startFault(s, 2, 20*time.Second)
+	s.waitUntil(2*time.Second, "the handovers", isHandedOver)
+	s.requireAlways(17*time.Second, "only host 2 is slow, and leads no group", func() bool {
+		return s.getImpairment(2) == leadership.ImpairmentSlow && s.getStats(2).Leaders.Load() == 0 && s.getImpairment(1) == ""
+	})
+	s.waitUntil(20*time.Second, "host 2 leads again", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+}
+
+func (s *script) countSuspicions() (count uint64) {
+	for _, h := range s.hosts {
+		count += s.getStats(h.id).Suspicions.Load()
+	}
+	return count
+}
+
+// No peer suspects the host, so its verdict precedes the handovers.
 func TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack(t *testing.T) {
-	runVariants(t, getBusySettings(), 3, mildFaults, func(s *script, startFault func(*script, wire.HostID, time.Duration)) {
-		s.startClients()
-		s.waitUntil(10*electionTimeout, "host 2 leads", func() bool { return s.getStats(2).Leaders.Load() > 0 })
-		startFault(s, 2, 20*time.Second)
-		s.waitUntil(2*time.Second, "the handovers", func() bool { return s.getStats(2).Leaders.Load() == 0 })
-		s.requireAlways(17*time.Second, "only host 2 is slow, and leads no group", func() bool {
-			return s.getImpairment(2) == leadership.ImpairmentSlow && s.getStats(2).Leaders.Load() == 0 && s.getImpairment(1) == ""
+	faults := map[string]func(*script, wire.HostID, time.Duration){
+		"CPU quota": (*script).imposeShortCPUQuota, "slow Apply": (*script).slowDownApply,
+	}
+	runVariants(t, getBusySettings(), 3, faults, func(s *script, startFault func(*script, wire.HostID, time.Duration)) {
+		suspicionCount := s.countSuspicions()
+		s.expectSlowHostToLeadNothing(startFault, func() bool {
+			s.require(s.countSuspicions() == suspicionCount, "a host was suspected before the handovers")
+			return s.getStats(2).Leaders.Load() == 0
 		})
-		s.waitUntil(20*time.Second, "host 2 leads again", func() bool { return s.getStats(2).Leaders.Load() > 0 })
+	})
+}
+
+// A suspicion can move the groups before the verdict.
+func TestSlowHostWithLongPausesGetsItsVerdictWithinTwoSeconds(t *testing.T) {
+	runScript(t, getBusySettings(), 3, func(s *script) {
+		s.expectSlowHostToLeadNothing((*script).imposeCPUQuota, func() bool {
+			return s.getStats(2).Leaders.Load() == 0 && s.getImpairment(2) == leadership.ImpairmentSlow
+		})
 	})
 }
 
