@@ -34,7 +34,7 @@ type peer struct {
 	isGroupPeer bool
 	members     []wire.HostID // see SetSharedGroup
 	suspectedAt time.Time     // or zero
-	// askedRelayCount is the number of attempts through a relay since suspectedAt.
+	// askedRelayCount is the number of uninterrupted attempts through a relay since suspectedAt.
 	askedRelayCount int
 	// dialedAddress is the address of the last direct connection that this host has dialed.
 	dialedAddress string

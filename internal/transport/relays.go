@@ -156,8 +156,14 @@ func (p *peer) dialNextRelay(ctx context.Context, lane wire.Lane, timeout time.D
 	t, d := p.transport, &p.dials
 	t.mutex.Lock()
 	relays := p.members
-	p.askedRelayCount++
 	t.mutex.Unlock()
+	defer func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if ctx.Err() == nil {
+			p.askedRelayCount++
+		}
+	}()
 	for range relays {
 		if ctx.Err() != nil {
 			return nil

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -199,3 +200,21 @@ func checkRelaySearchTime(t *testing.T, candidateCount int) {
 func TestSearchFindsTheOnlyRelayAmongFifteenCandidates(t *testing.T) { checkRelaySearchTime(t, 15) }
 
 func TestSearchFindsTheOnlyRelayAmongThirtyCandidates(t *testing.T) { checkRelaySearchTime(t, 30) }
+
+func TestInterruptedRelayAttemptIsNotCounted(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		source, _, _ := startRelayHosts(t, network)
+		time.Sleep(testTimeout)
+		source.Transport.mutex.Lock()
+		target := source.peers[2]
+		source.Transport.mutex.Unlock()
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		target.dialNextRelay(ctx, wire.LaneData, testTimeout, false)
+		source.Transport.mutex.Lock()
+		defer source.Transport.mutex.Unlock()
+		if target.askedRelayCount != 0 {
+			t.Errorf("askedRelayCount is %d after an interrupted attempt, expected 0", target.askedRelayCount)
+		}
+	})
+}

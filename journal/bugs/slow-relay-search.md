@@ -19,3 +19,6 @@ within 5 s. The high rate ends with that first pass, and the later attempts are 
 **Cost.** Each peer of a silent dead host makes up to one more attempt for each candidate, at ten a second. That was not measured on real machines.
 
 **Tests.** `TestSearchFindsTheOnlyRelayAmongFifteenCandidates` and `TestSearchFindsTheOnlyRelayAmongThirtyCandidates`.
+
+An interrupted attempt was at first counted too, although its relay keeps its turn, so the search could slow down before it had asked every relay.
+A model found that by reading. The test is `TestInterruptedRelayAttemptIsNotCounted`.
