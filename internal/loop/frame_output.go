@@ -16,6 +16,7 @@ func (l *Loop) finishFrames() {
 	}
 	service := sample.Service
 	service.WithheldPermille, service.ElectionTimeout = e.WithheldPermille, uint64(e.ElectionTimeout/time.Microsecond)
+	service.HasManyGroups = e.TicksPerRound > 1
 	held := e.Outgoing[:0]
 	for _, link := range e.Outgoing {
 		p := l.peers.GetPeer(link)

@@ -26,7 +26,7 @@ func (l *Loop) handleMemberQuery(r *replica, from *raft.Link) {
 func (l *Loop) reportWaitingCalls(r *replica) {
 	if r.raft.IsRemoved() && r.calls.HasAttempts() {
 		r.raft.ReportUnresolvedAttempts()
-	} else if l.hasManyGroups() && r.calls.CountRequests() > 0 {
+	} else if r.calls.CountRequests() > 0 {
 		r.raft.ReportWaitingCall()
 	}
 }

@@ -15,7 +15,7 @@ type windowKind int
 
 const (
 	electionWindow windowKind = iota // from an expired election timer until the replica votes under a leader
-	rejoinWindow                     // from a leader's wake-up until its followers support it; or an empty replica's search
+	rejoinWindow                     // from a leader's wake-up until its followers have rejoined; or an empty replica's search
 	handoverWindow                   // from the start of a transfer until the end of the leadership
 	retryWindow                      // an election timer of a group whose majority does not answer, which no early result ends
 	windowCount
@@ -87,7 +87,7 @@ func (l *Loop) releaseFinishedSlots(r *replica) {
 	if r.raft.HasTrustedLeader() && r.raft.IsVoter() {
 		l.releaseSlot(electionWindow, r)
 	}
-	if !r.raft.HasUnsettledFollower() && r.raft.GetLastIndex() > 0 {
+	if !r.raft.HasRejoinInProgress() && r.raft.GetLastIndex() > 0 {
 		l.releaseSlot(rejoinWindow, r)
 	}
 	if !r.raft.IsLeader() {
@@ -144,7 +144,7 @@ func (l *Loop) beginWindowWork(kind windowKind, r *replica) bool {
 		}
 		r.raft.BeginRejoins()
 		l.wakeForTick(r)
-		return r.raft.HasUnsettledFollower()
+		return r.raft.HasRejoinInProgress()
 	default:
 		l.markDirty(r)
 		r.raft.YieldToBetterHost()

@@ -42,6 +42,7 @@ func (t *Table) RecordTrailer(p *Peer, lane wire.Lane, info *wire.FrameInfo) (ha
 	if info.Service.IsPresent {
 		p.Health.Service, link.WithheldPermille = info.Service, info.Service.WithheldPermille
 		link.ElectionTimeout = time.Duration(min(info.Service.ElectionTimeout, math.MaxInt32)) * time.Microsecond
+		link.HasManyGroups = info.Service.HasManyGroups
 	}
 	if info.Heartbeat {
 		link.HeartbeatSequence = max(link.HeartbeatSequence, info.Sequence-min(info.RoundSteps, info.Sequence))

@@ -240,9 +240,10 @@ func (r *Replica) HasSupportedQuorum() bool {
 
 // HasUnsettledFollower reports whether the replica leads, and a follower on a host that is not absent needs heartbeats.
 func (r *Replica) HasUnsettledFollower() bool {
-	return r.leadership != nil &&
-		slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return !f.isSupporting() && !f.link.IsAbsent })
+	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, (*follower).isUnsettled)
 }
+
+func (f *follower) isUnsettled() bool { return !f.isSupporting() && !f.link.IsAbsent }
 
 // HasTrustedLeader reports whether the replica leads, or follows a leader that it does not suspect.
 func (r *Replica) HasTrustedLeader() bool { return r.GetLeader() != 0 && !r.isLeaderSuspected() }

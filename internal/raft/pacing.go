@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -93,44 +94,68 @@ func (r *Replica) HasDeferredRejoin() bool {
 	return false
 }
 
-// BeginRejoins resumes the heartbeats to the followers whose hosts have returned.
+// BeginRejoins resumes the heartbeats to the followers whose hosts have returned. The slot is for those alone, since another follower
+// may never answer. If there are none, it is for all followers.
 func (r *Replica) BeginRejoins() {
-	if r.leadership != nil {
-		for _, f := range r.leadership.followers {
-			f.awaitsRejoin = f.awaitsRejoin && (f.link.IsAbsent || f.link.Down)
-		}
+	if r.leadership == nil {
+		return
 	}
+	hasReturned := func(f *follower) bool { return f.awaitsRejoin && !f.link.IsAbsent && !f.link.Down }
+	hasReturnedFollower := slices.ContainsFunc(r.leadership.followers, hasReturned)
+	for _, f := range r.leadership.followers {
+		f.isRejoining = hasReturned(f) || !hasReturnedFollower
+		f.awaitsRejoin = f.awaitsRejoin && !hasReturned(f)
+	}
+}
+
+// HasRejoinInProgress reports whether the replica leads, and awaits the support of a follower for which it has taken its slot.
+func (r *Replica) HasRejoinInProgress() bool {
+	return r.leadership != nil && slices.ContainsFunc(r.leadership.followers, func(f *follower) bool { return f.isRejoining && f.isUnsettled() })
+}
+
+// isRejoinedWithoutSupport reports whether the response m shows that f is in contact, but will not reach canSupport by catching up.
+func (r *Replica) isRejoinedWithoutSupport(f *follower, m *wire.HeartbeatResponse) bool {
+	hasDiskFault := f.link.Priority == wire.PriorityIneligible && !m.CanStoreWhileIneligible
+	isCurrentNonVoter := m.CanApply && !m.Behind && slices.Contains(r.membership.NonVoters, f.link.Host)
+	return hasDiskFault || f.link.isDiskFull || m.LeadershipIneligible || isCurrentNonVoter
 }
 
 // BeginRejoinOf resumes the heartbeats to the host of link, and sends the first at once.
 func (r *Replica) BeginRejoinOf(link *Link) {
 	if f := r.findFollowerOn(link); f != nil {
+		for _, other := range r.leadership.followers {
+			other.isRejoining = other == f
+		}
 		f.awaitsRejoin, f.paused = false, f.paused && f.mode == modeReplicate
 		r.sendHeartbeat(f)
 	}
 }
 
-// ReportWaitingCall tells the members that a call on this replica waits for work which
-// they may have deferred: a heartbeat, or an election in which this replica cannot campaign.
+// ReportWaitingCall tells the members that a call on this replica waits for work which they may have deferred: a heartbeat, or an
+// election in which this replica cannot campaign. It sends nothing between two hosts with few groups.
 func (r *Replica) ReportWaitingCall() {
 	f := &r.following
 	hasNoContact := f.leaderHost == 0 && r.timer.awaited == nil && (r.campaign == nil || r.campaign.request.PreVote)
 	isWaiting := f.awaitsHeartbeat || hasNoContact || !r.HasTrustedLeader() && !r.IsVoter()
 	if isWaiting && r.leadership == nil && !r.state.Removed && !r.IsDormant() {
-		r.sendWaitingCallQueries()
+		r.sendWaitingCallQueries(func(link *Link) bool { return link.HasManyGroups || r.environment.hasManyGroups() })
 	}
 }
 
-// sendWaitingCallQueries does nothing if it has sent them within the last round.
-func (r *Replica) sendWaitingCallQueries() {
+// sendWaitingCallQueries asks the hosts for which isRecipient holds. It does nothing if it has sent a query within the last round.
+func (r *Replica) sendWaitingCallQueries(isRecipient func(*Link) bool) {
 	e := r.environment
 	if e.Now-r.timer.callReportedAt < e.GetRoundInterval() {
 		return
 	}
 	isRepetition := r.timer.callReportedAt != 0
-	r.timer.callReportedAt = e.Now
 	for _, host := range r.listQueriedHosts() {
-		if link := e.GetLink(host); e.SpeaksProtocol6(link) && (!isRepetition || r.admitRepetition(link)) {
+		link := e.GetLink(host)
+		if !isRecipient(link) {
+			continue
+		}
+		r.timer.callReportedAt = e.Now
+		if e.SpeaksProtocol6(link) && (!isRepetition || r.admitRepetition(link)) {
 			SendTo(r, link, 0, wire.LaneControl, wire.MemberQuery{HasWaitingCall: true})
 		}
 	}

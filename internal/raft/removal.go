@@ -37,7 +37,7 @@ func (r *Replica) mayAwaitEarlierTerms(f *follower) bool {
 // leader that has appended them may have failed, and its successor knows nothing of this host.
 func (r *Replica) ReportUnresolvedAttempts() {
 	if r.state.Removed && r.log.last > 0 {
-		r.sendWaitingCallQueries()
+		r.sendWaitingCallQueries(func(*Link) bool { return true })
 	}
 }
 

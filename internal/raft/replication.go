@@ -63,6 +63,8 @@ type follower struct {
 	supportStep     uint64
 	// awaitsRejoin says that the follower gets no heartbeat while the leader has a quorum without it. See pacing.go.
 	awaitsRejoin bool
+	// isRejoining says that the group's latest slot in the window for rejoins is for this follower.
+	isRejoining bool
 
 	forwarding forwarding
 	// applied is that of the latest heartbeat response, and sampledApplied its value at headroom.sampledAt.

@@ -67,15 +67,17 @@ func TestCallOnAnEmptiedHostBypassesTheRejoinWindow(t *testing.T) {
 	})
 }
 
+func (s *script) requireCallOnNonVoterBypassesWindow() {
+	active := s.selectGroup(wire.GroupID(len(s.groups)))
+	s.waitForSuccess(active.changeMember(1, wire.ChangeAddNonVoter, 4))
+	s.settings.networkDelay = 25 * time.Millisecond
+	s.runFor(electionTimeout)
+	s.getHost(1).crash(false)
+	s.requireCallBypassesWindow(4, len(s.groups)/2, func(r *raft.Replica) bool { return r.GetLeader() > 1 })
+}
+
 func TestCallOnANonVoterBypassesTheElectionWindow(t *testing.T) {
-	runLongQueueScript(t, 4, func(s *script) {
-		active := s.selectGroup(wire.GroupID(len(s.groups)))
-		s.waitForSuccess(active.changeMember(1, wire.ChangeAddNonVoter, 4))
-		s.settings.networkDelay = 25 * time.Millisecond
-		s.runFor(electionTimeout)
-		s.getHost(1).crash(false)
-		s.requireCallBypassesWindow(4, len(s.groups)/2, func(r *raft.Replica) bool { return r.GetLeader() > 1 })
-	})
+	runLongQueueScript(t, 4, (*script).requireCallOnNonVoterBypassesWindow)
 }
 
 // Host 3 is connected, but has not reached the frames in its input.
@@ -196,4 +198,68 @@ func TestRejoinOfAnEarlierReleaseNeedsNoSlot(t *testing.T) {
 		s.require(active.getRaft(3).HasTrustedLeader(), "the awake leader has not contacted host 3")
 		s.releaseFrames(held)
 	})
+}
+
+// demoteInAllGroups makes host a non-voter.
+func (s *script) demoteInAllGroups(host wire.HostID) {
+	for _, g := range s.groups {
+		s.waitForSuccess(s.selectGroup(g.id).changeMember(1, wire.ChangeAddNonVoter, host))
+	}
+}
+
+func TestCallOnAHostWithFewGroupsBypassesTheElectionWindow(t *testing.T) {
+	runLongQueueScript(t, 4, func(s *script) {
+		s.demoteInAllGroups(4)
+		s.settings.groupsPerTick = 0
+		s.getHost(4).restart(false, 0)
+		s.runFor(3 * electionTimeout)
+		s.settings.groupsPerTick = 1
+		s.requireCallOnNonVoterBypassesWindow()
+	})
+}
+
+func TestHostsWithFewGroupsReportNoWaitingCall(t *testing.T) {
+	runScript(t, getScriptSettings(4), 3, func(s *script) {
+		s.demoteInAllGroups(4)
+		s.waitForConvergence()
+		queries := s.observeMessages(func(m message) {
+			isReport := m.Kind == wire.KindMemberQuery && wire.DecodeMemberQuery(m.body).HasWaitingCall
+			s.require(!isReport, "host %d reports a waiting call to host %d", m.sender, m.receiver)
+		})
+		s.getHost(1).crash(false)
+		s.runFor(time.Millisecond)
+		s.waitForResults(s.getReplica(2).propose(0), s.getReplica(3).propose(0), s.getReplica(4).propose(0))
+		queries.stop()
+	})
+}
+
+func TestFollowerThatCannotSupportHoldsNoRejoinSlot(t *testing.T) {
+	for name, prepare := range map[string]func(*script){
+		"non-voter":           func(s *script) { s.demoteInAllGroups(5) },
+		"restarted non-voter": func(s *script) { s.demoteInAllGroups(3) },
+		"failed disk": func(s *script) {
+			s.failWrites(5)
+			s.waitForSuccess(s.proposeInAllGroups(1, electionTimeout/4)...)
+		},
+		"stopped replicas": func(s *script) {
+			for _, g := range s.groups {
+				s.getHost(5).process.stopGroup(s.getHost(5).getReplica(g))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			settings := getScriptSettings(5)
+			settings.groupCount, settings.groupsPerTick, settings.auditRate = 60, 1, 0
+			runScript(t, settings, 1, func(s *script) {
+				s.startBatches()
+				prepare(s)
+				s.runFor(2 * electionTimeout)
+				s.restartHost3(false)
+				// With slots that expire after three election timeouts, this takes over 20.
+				s.waitUntil(10*electionTimeout, "the rejoin of every group", func() bool {
+					return s.countReplicasIf(3, (*raft.Replica).HasTrustedLeader) == len(s.groups)
+				})
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorimer-scheduling/termraft/internal/request"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 func TestRemovalAwaitsTheRejectionOfASlowForward(t *testing.T) {
@@ -71,5 +72,17 @@ func TestLateAppendDoesNotUndoTheNoticeOfARemoval(t *testing.T) {
 
 		s.waitForSuccess(s.changeMember(1, wire.ChangeAdd, 2))
 		s.waitUntil(electionTimeout/4, "the same leader has added host 2 again", func() bool { return !s.getRaft(2).IsRemoved() })
+	})
+}
+
+func TestRemovedHostWithANewReplicaIDGetsNoEntries(t *testing.T) {
+	runScript(t, getNarrowWindowSettings(), 3, func(s *script) {
+		_, acknowledgements := s.removeLaggingHost()
+		acknowledgements.stop()
+		s.getHost(2).replaceDisk(vfs.NewMemory(), 0)
+		s.waitUntil(electionTimeout, "the start of the empty replica", func() bool {
+			return s.getHost(2).process != nil && s.getHost(2).getRaft(s.group) != nil
+		})
+		s.requireAlways(2*electionTimeout, "host 2 gets no entry", func() bool { return s.getLastIndex(2) == 0 })
 	})
 }

@@ -84,6 +84,7 @@ func (info *FrameInfo) visitFields(c *FieldCodec) {
 	VisitUvarint(c, Ignorable(3), &info.Service.HighApplyTime)
 	VisitUvarint(c, Ignorable(4), &info.Service.WithheldPermille)
 	VisitUvarint(c, Ignorable(5), &info.Service.ElectionTimeout)
+	c.VisitBool(Ignorable(6), &info.Service.HasManyGroups)
 }
 
 // The tagged fields of a message end its body.

@@ -58,6 +58,8 @@ type ServiceReport struct {
 	WithheldPermille uint64
 	// ElectionTimeout is that of the host, which sets the interval of its heartbeats. It is zero before protocol version 7.
 	ElectionTimeout uint64
+	// HasManyGroups says that the host defers the elections and rejoins of groups for which no call is known to wait.
+	HasManyGroups bool
 }
 
 func (r *HostReport) appendTo(buffer []byte) []byte {

@@ -21,3 +21,7 @@ and repeats the notice of its removal. `Status.Removed` is false meanwhile. A le
 
 Letting every successor replicate to recently removed hosts was rejected: its messages would clear the removal of each replica that is about to be
 deleted. Only one with an attempt asks, and so for at most four election timeouts. The test is `TestCallOnARemovedReplicaGetsItsOutcomeAfterALeaderCrash`.
+
+**A deleted replica got its data back,** as a model found that tested this fix (4 of 22 rounds). The successor's heartbeats made `OnUnknownGroup` start an empty
+replica, and the leader kept the removed follower under the new replica id. It now releases a removed follower whose id changes, since the new replica has no attempts.
+The empty replica can still start, as in 0.5.0. The test is `TestRemovedHostWithANewReplicaIDGetsNoEntries`.
