@@ -125,8 +125,12 @@ func (h *HostLoad) MeasureCommit(now, electionTimeout, latency time.Duration, po
 	if t.latency == 0 {
 		t = newTarget(electionTimeout, &Completion{}, commitQueueWeight)
 	}
-	// The estimate of the syncs can include one wait for the disk, and would then hide the time that large entries take.
-	t.fixedLatency = min(t.fixedLatency, selectLeastLatency(w.current.unqueuedLatency, w.previous.unqueuedLatency))
+	// The estimate of the syncs can include one wait for the disk, and would then hide the time that the entries take, above
+	// all large ones. The least latency may have one write, whereas an entry that has just missed one waits for two.
+	t.fixedLatency = min(t.fixedLatency, 2*selectLeastLatency(w.current.unqueuedLatency, w.previous.unqueuedLatency))
+	if position.isLarge {
+		t.fixedLatency = 0
+	}
 	// Between the target and lateLatency the window keeps its size.
 	gain := max(t.computeGain(latency, 0, false), min(float64(h.commits.lateLatency)/float64(latency+1), 1))
 	w.current.capacityBytes = max(w.current.capacityBytes, int(float64(position.queuedBytes)*min(gain, maxGain)))

@@ -43,3 +43,18 @@ func TestOverestimatedSyncsDoNotOpenTheHostWindow(t *testing.T) {
 		t.Errorf("the room is %d bytes, expected at most %d", room, 3*queuedBytes)
 	}
 }
+
+func TestCommitThatWaitsForASecondSyncOpensTheHostWindowUnlessItIsLarge(t *testing.T) {
+	const now, syncTime, queuedBytes = time.Hour, time.Second / 5, 512 << 10
+	for _, isLarge := range []bool{false, true} {
+		var h HostLoad
+		h.commits.target = newTarget(time.Second, &Completion{FixedLatency: 2 * syncTime}, commitQueueWeight)
+		h.MeasureCommit(now, time.Second, syncTime, h.RecordDispatch(0, false))
+		position := h.RecordDispatch(queuedBytes, isLarge)
+		h.ReleaseUpTo(position)
+		h.MeasureCommit(now, time.Second, 2*syncTime, position)
+		if room := h.GetRoom(now, time.Second); isLarge && room > 3*queuedBytes || !isLarge && room != maxGain*queuedBytes {
+			t.Errorf("the room is %d bytes after a commit of %d with isLarge=%t", room, queuedBytes, isLarge)
+		}
+	}
+}
