@@ -59,3 +59,17 @@ The last one showed [a delay in the client](bugs/failover-waits-for-a-long-strid
 
 `TestRecoverCommandWithTwoSurvivors` once timed out under the race detector, at a load average of 220 on 32 cores. The work on speed did not
 slow it down: both versions at once on four loaded cores took 52, 70 and 33 s before, and 48, 71 and 35 s after.
+
+## After the second round of fixes
+
+The same method, with 2 to 32 threads on a loaded machine, and with the race detector on one thread.
+
+| Test | Before | After | Cause |
+|---|---|---|---|
+| `TestBurstOnSlowDisksCommitsWhole`, each case | 22 of 250 | 0 of 376 | Product: [the host's window](host-window.md) took a second sync for a queue |
+| `TestRollbackToAnEnrolledReplicaHaltsOneSideAndDeletesNothing` | 8 of 1,032 | 0 of 586 | Product: [a leader was elected before its replay](bugs/leader-elected-before-its-replay.md) |
+| `TestOnsetOfAFloodFailsNoHighCall`, large entries | 2 of about 1,000 | 0 of 806 | Product: [an overlapping write passed for a slow sync](bugs/overlapping-write-measures-the-sync.md) |
+| `TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack`, on other streams | 4 of 24 | 0 of 24 | Test: [its pauses could cause a suspicion](bugs/pause-without-penalty.md) |
+
+The flood's margins were wide in 12 runs, and hid its rare failure. That came only with 32 threads on contended cores: 394 runs with two
+threads all passed. Its cause, the wrong estimate, showed in half of the runs, so that count proves the fix better than the passes do.

@@ -112,3 +112,14 @@ func TestWriteBehindALongOneDoesNotMeasureTheSyncTime(t *testing.T) {
 		t.Errorf("the sync time is %v, expected 2ms", monitor.GetSyncTime())
 	}
 }
+
+func TestOnlyWritesThatCannotOverlapALongOneMeasureTheSyncTime(t *testing.T) {
+	monitor := NewMonitor(0, time.Second)
+	monitor.RecordWrite(2*time.Millisecond, 100)
+	monitor.RecordWrite(300*time.Millisecond, 4<<20)
+	for index, expected := range []time.Duration{2 * time.Millisecond, 2 * time.Millisecond, 290 * time.Millisecond} {
+		if monitor.RecordWrite(290*time.Millisecond, 100); monitor.GetSyncTime() != expected {
+			t.Errorf("the sync time is %v after small write %d, expected %v", monitor.GetSyncTime(), index, expected)
+		}
+	}
+}
