@@ -61,14 +61,14 @@ func (d *Disk) IsStateSuperseded(group GroupID, label string, appliedIndex uint6
 	return d != nil && d.host.IsStateSuperseded(wire.GroupID(group), label, appliedIndex)
 }
 
-// IsStateAbandoned asks the catalog whether the group that label names has been destroyed, or has moved off this host since
-// appliedIndex. A database can then delete that state, unless a run of group has begun to use it. [GroupConfig].OnDeleted
+// IsStateAbandoned asks the catalog whether the group that label names has been destroyed.
+// A database can then delete that state, unless a run of group has begun to use it. [GroupConfig].OnDeleted
 // reports only the replicas that the data directory has.
-func (d *Disk) IsStateAbandoned(ctx context.Context, group GroupID, label string, appliedIndex uint64) (bool, error) {
+func (d *Disk) IsStateAbandoned(ctx context.Context, group GroupID, label string) (bool, error) {
 	if d == nil {
 		return false, nil
 	}
-	isAbandoned, err := d.host.IsStateAbandoned(ctx, wire.GroupID(group), label, appliedIndex)
+	isAbandoned, err := d.host.IsStateAbandoned(ctx, wire.GroupID(group), label)
 	if err != nil {
 		return false, fmt.Errorf("termraft: read the record of group %d: %w", group, err)
 	}

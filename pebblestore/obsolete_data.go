@@ -81,7 +81,7 @@ func (r *obsoleteDataRemover) removeQuarantines(ctx context.Context, disk *termr
 		r.quarantines[name] = slices.DeleteFunc(states, func(state labeledState) bool {
 			isObsolete := disk.IsStateSuperseded(state.group, state.label, state.appliedIndex)
 			if !isObsolete && lookupErr == nil {
-				isObsolete, lookupErr = disk.IsStateAbandoned(ctx, state.group, state.label, state.appliedIndex)
+				isObsolete, lookupErr = disk.IsStateAbandoned(ctx, state.group, state.label)
 			}
 			return isObsolete
 		})
@@ -116,7 +116,7 @@ func (r *obsoleteDataRemover) removeIfAbandoned(ctx context.Context, disk *termr
 	} else if err != nil {
 		return err
 	}
-	if isAbandoned, err := disk.IsStateAbandoned(ctx, state.group, state.label, state.appliedIndex); !isAbandoned {
+	if isAbandoned, err := disk.IsStateAbandoned(ctx, state.group, state.label); !isAbandoned {
 		return err
 	}
 	r.semaphore <- struct{}{}
@@ -125,7 +125,7 @@ func (r *obsoleteDataRemover) removeIfAbandoned(ctx context.Context, disk *termr
 		return nil
 	}
 	defer group.isUnclaimed.Store(false)
-	guard.GetDefaultLogger().Info("deleting the keys of a group that has been destroyed or has moved away", "group", group.id)
+	guard.GetDefaultLogger().Info("deleting the keys of a group that has been destroyed", "group", group.id)
 	if err = group.removeKeys(); err != nil && ctx.Err() == nil { // Close interrupts its flush
 		return r.database.recordFailure(fmt.Errorf("delete group %d: %w", group.id, err))
 	}

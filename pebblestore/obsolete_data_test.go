@@ -122,14 +122,16 @@ func TestDatabaseThatOutlastsItsDataDirectoryLosesItsDestroyedGroups(t *testing.
 }
 
 func TestDatabaseThatOutlastsItsDataDirectoryLosesItsMovedGroups(t *testing.T) {
-	runWithCreatedGroup(t, onAllHosts, func(t *testing.T, c *databaseCluster) {
-		c.StopHost(3)
-		c.ReplaceDisk(3, vfs.NewMemory())
-		require.NoError(t, c.GetHost(1).SetGroupPlacement(t.Context(), createdGroup, termraft.Placement{Voters: []termraft.HostID{1, 2}}))
-		time.Sleep(time.Minute)
-		c.StartHost(3)
-		time.Sleep(time.Minute)
-		c.expectKeyCounts([3]uint64{1, 1, 0})
+	knownissue.ExpectFailure(t, "[1 1 1]", func(t *testing.T) {
+		runWithCreatedGroup(t, onAllHosts, func(t *testing.T, c *databaseCluster) {
+			c.StopHost(3)
+			c.ReplaceDisk(3, vfs.NewMemory())
+			require.NoError(t, c.GetHost(1).SetGroupPlacement(t.Context(), createdGroup, termraft.Placement{Voters: []termraft.HostID{1, 2}}))
+			time.Sleep(time.Minute)
+			c.StartHost(3)
+			time.Sleep(time.Minute)
+			c.expectKeyCounts([3]uint64{1, 1, 0})
+		})
 	})
 }
 

@@ -19,9 +19,9 @@ func (h *Host) IsStateSuperseded(id wire.GroupID, label string, appliedIndex uin
 	return !view.Stopped && !view.Recovering && view.Err == nil && view.Membership.Lineage == lineage
 }
 
-// IsStateAbandoned reports whether the catalog shows that the history of id which label names has been destroyed, or has
-// moved off this host since appliedIndex.
-func (h *Host) IsStateAbandoned(ctx context.Context, id wire.GroupID, label string, appliedIndex uint64) (bool, error) {
+// IsStateAbandoned reports whether the catalog shows that the history of id which label names has been destroyed. A move
+// proves nothing: label names no host, so the state may be that of a voter, on the wrong machine.
+func (h *Host) IsStateAbandoned(ctx context.Context, id wire.GroupID, label string) (bool, error) {
 	lineage, isOwned := apply.ParseLabelLineage(label, id, h.config.ClusterID)
 	if !isOwned {
 		return false, nil
@@ -30,9 +30,7 @@ func (h *Host) IsStateAbandoned(ctx context.Context, id wire.GroupID, label stri
 	if err != nil {
 		return false, err
 	}
-	// The label names no host, so with a sole voter this could be that voter's database on the wrong host.
-	hasMoved := record.HasMovedOff(h.config.HostID) && record.Lineage == lineage && record.Index >= appliedIndex && len(record.Voters) > 1
-	return hasMoved && !h.hasReplica(id) || slices.Contains(record.DestroyedLineages, lineage), nil
+	return slices.Contains(record.DestroyedLineages, lineage) && !h.hasReplica(id), nil // a successor may have staged a snapshot
 }
 
 func (h *Host) hasReplica(id wire.GroupID) bool {

@@ -4,7 +4,7 @@
 - **Symptom.** Each damaged file left a whole database in `quarantined-*`. Repeated damage filled the volume for good.
 - **Cause.** Such a database may hold the last copy of a group, and nothing showed when it no longer did.
 - **Fix.** `Open` reads the label and the applied index of each group in it. The directory is deleted once, for each of them, the host's healthy
-  replica has reached that index in that lineage (`Disk.IsStateSuperseded`), or the group is [destroyed or has moved](kept-database-keeps-destroyed-groups.md).
+  replica has reached that index in that lineage (`Disk.IsStateSuperseded`), or the group is [destroyed](kept-database-keeps-destroyed-groups.md).
   A recovery changes the lineage, so a state that it has given up stays. There is no new file, so the quarantines of earlier releases are covered too.
 - **Rejected on paper.** Comparing with the label and the index in the new database needs no host. But a label follows its `Restore`, so the state of
   another lineage briefly has the old one.
