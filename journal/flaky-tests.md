@@ -70,6 +70,11 @@ The same method, with 2 to 32 threads on a loaded machine, and with the race det
 | `TestRollbackToAnEnrolledReplicaHaltsOneSideAndDeletesNothing` | 8 of 1,032 | 0 of 586 | Product: [a leader was elected before its replay](bugs/leader-elected-before-its-replay.md) |
 | `TestOnsetOfAFloodFailsNoHighCall`, large entries | 2 of about 1,000 | 0 of 806 | Product: [an overlapping write passed for a slow sync](bugs/overlapping-write-measures-the-sync.md) |
 | `TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack`, on other streams | 4 of 24 | 0 of 24 | Test: [its pauses could cause a suspicion](bugs/pause-without-penalty.md) |
+| `TestSeeds`, seed 18762 | 1 of 18,762 seeds | passes | Simulator: it erased an unsealed frame before that of a failed write. See below |
 
 The flood's margins were wide in 12 runs, and hid its rare failure. That came only with 32 threads on contended cores: 394 runs with two
 threads all passed. Its cause, the wrong estimate, showed in half of the runs, so that count proves the fix better than the passes do.
+
+In seed 18762 a write had stored its frame, but not its seal. The simulator then erased the frame before it as an unsealed tail, which is damage within the log.
+The host reported that, and so gave up its replica ids. The audits accept that outcome, but the check of a real start did not, and now does. The start had kept
+9 of 19 entries, probably because the last frame had relocated those, and recovery prefers what follows the damage. The peers refilled the others.

@@ -15,6 +15,8 @@ type unsealedTail struct {
 	frames []frameLocation
 	// The current write has synced a segment file, and a frame's copy or the seal file.
 	hasFrame, hasSecondRecord bool
+	// isErased says that loseUnsealedTail has erased frames, and that no start has succeeded since.
+	isErased bool
 }
 
 type frameLocation struct {
@@ -74,6 +76,7 @@ func (h *host) loseUnsealedTail(firstIndex int) {
 	}
 	w.log("h%d loses %d unsealed frames", h.id, len(frames))
 	w.count("lost an unsealed tail")
+	h.disk.tail.isErased = true
 	h.hasForgotten = true // a peer's watermark or the progress marker may reveal the loss
 	h.recordReplicaIDLoss()
 	h.promises = selectSealedPromises(h.promises)

@@ -150,7 +150,11 @@ func (h *host) start() {
 		return
 	}
 	w.log("h%d starts: loss %d, sequence %d", h.id, stored.Loss, stored.Sequence)
-	h.checkRecovered(&stored, h.promises)
+	// A failed or unfinished write can leave a frame behind the erased ones, which then are damage, as in auditDisk.
+	if !h.disk.tail.isErased || stored.Loss != wire.LossDamaged {
+		h.checkRecovered(&stored, h.promises)
+	}
+	h.disk.tail.isErased = false
 	if stored.Loss == wire.LossDamaged {
 		h.voidReplicaIDs()
 	}
