@@ -78,7 +78,6 @@ var protocolDefects = []defect{
 	{"vote for an older log", "raft/voter.go", "if hasNewerLog {", "if hasNewerLog && false {"},
 	{"campaign id is ignored", "raft/candidate.go", "c == nil || m.Campaign != c.request.Campaign", "c == nil"},
 	{"newest log does not campaign", "raft/voter.go", "r.timer.mustCampaign = true", "r.timer.mustCampaign = false"},
-	{"leader keeps the ids of its replay to itself", "raft/term_start.go", "l != nil && hasNewStart", "l != nil && hasNewStart && false"},
 	{"no check-quorum", "raft/leader.go", "&& !r.hasRecentQuorum()", "&& false"},
 	{"no stickiness", "raft/voter.go", "r.isSticky() && !m.Transfer", "r.leadership != nil && !m.Transfer"},
 	{"late vote request deposes the winner", "raft/voter.go", "!m.PreVote && envelope.Term <= r.state.Term", "false"},

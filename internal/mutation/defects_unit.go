@@ -5,6 +5,7 @@ import "slices"
 // unitDefects are in code that the simulator replaces or rarely reaches, or that affects only speed. The tests of the
 // defect's own package must catch each.
 var unitDefects = slices.Concat(
+	replayDefects,
 	overlapDefects, chunkDefects, lookupDefects,
 	clientDefects, controlDefects, admissionDefects, plannerDefects, backupDefects, transportDefects, healthDefects,
 	roundDefects, engineDefects, frameDefects, requestDefects, stagingDefects, restoreDefects, versionDefects,
@@ -32,4 +33,8 @@ var versionDefects = []defect{
 	{"older connection stays open", "transport/ticker.go", "c.version < minVersion", "minVersion == 0"},
 	{"older learner hides its backlog", "raft/membership.go", " && !r.mayHideBacklog(f)", ""},
 	{"requirement is checked only in the view", "proposal/proposal.go", " && !t.enforceAppVersion(call)", " && false"},
+}
+
+var replayDefects = []defect{
+	{"leader keeps the ids of its replay to itself", "raft/term_start.go", "l != nil && hasNewStart", "l != nil && hasNewStart && false"},
 }
