@@ -174,6 +174,9 @@ func (t *Tracker) appendProposal(call *request.Request) bool {
 		reason = t.raft.CheckChange(call.Data) // a membership change is never in a batch
 	}
 	if reason == wire.RejectionNone && call.BeginAttempt(t.host.Environment.Now) {
+		if call.Fence != 0 {
+			t.raft.RecordFencedEntries(len(batch))
+		}
 		for _, member := range batch {
 			entry := t.newEntry(member)
 			if !t.raft.DeferEntry(&entry, term, nil) {

@@ -16,7 +16,8 @@ const drainShare = 0.5
 
 // applyLag follows the highest index that a majority of the voters has applied.
 type applyLag struct {
-	// These are from the start of the current sample, which lasts until that index has advanced.
+	// These are from the start of the current sample, which lasts until that index has advanced. sampledLast grows with
+	// each later fenced entry.
 	sampledAt                                  time.Duration
 	sampledApplied, sampledCommit, sampledLast uint64
 	// backloggedRate is the majority's entries a second in the last sample, if it was far behind then, and zero otherwise.
@@ -40,6 +41,12 @@ func (a *applyLag) admitEntry(now, leadTime time.Duration, last uint64) bool {
 	}
 	a.limitedAt = now
 	return false
+}
+
+// RecordFencedEntries notes that the leader has appended entryCount entries without CheckHeadroom. They take nothing from
+// drainShare, or a job could use all of it.
+func (r *Replica) RecordFencedEntries(entryCount int) {
+	r.leadership.applyLag.sampledLast += uint64(entryCount)
 }
 
 func (r *Replica) maintainApplyLag() {

@@ -259,6 +259,7 @@ func TestOnsetOfAFloodFailsNoHighCall(t *testing.T) {
 				flood := l.addStream(callStream{5 * entryRate, test.size, termraft.PriorityNormal, 1, lastGroup}, secondCount)
 				l.stop()
 				high.expectCommits(t, "high", 0, 99)
+				(&streamLoad{seconds: high.seconds[:2]}).expectCommits(t, "first high", 0, 99)
 				sum := flood.sumFrom(0)
 				expectTrue(t, sum.failedCount <= sum.committedCount/50 && float64(sum.committedCount) >= 0.75*entryRate*secondCount,
 					"the flood's calls of each second are %v (committed, refused, failed), expected %.0f commits and refusals", flood.seconds, entryRate)
@@ -319,5 +320,40 @@ func TestHostThatRestartsDuringAFloodCatchesUp(t *testing.T) {
 			l.stop()
 			high.expectCommits(t, "high", secondCount-4, 99)
 		})
+	})
+}
+
+// addPeriodicCalls proposes size bytes on host 1 at a constant rate, in the groups of s in turn.
+func (l *load) addPeriodicCalls(s callStream, secondCount int) *streamLoad {
+	stream := &streamLoad{seconds: make([]streamCounts, secondCount)}
+	l.goroutines.Go(func() {
+		for index := range secondCount * int(s.callsPerSecond) {
+			group := l.fixture.GetGroup(1, s.firstGroup+groupID(index)%(s.lastGroup-s.firstGroup+1))
+			future := group.WithOptions(termraft.CallOptions{Priority: s.priority}).ProposeAsync(newPayload(s.size))
+			l.goroutines.Go(func() { stream.recordResult(index/int(s.callsPerSecond), future) })
+			time.Sleep(time.Duration(float64(time.Second) / s.callsPerSecond))
+		}
+	})
+	return stream
+}
+
+// The job alone is faster than the followers' state machines.
+func TestJobThatOutrunsItsMajorityStarvesNoOtherCalls(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		const secondCount = 8
+		c.setLeader(1)
+		c.delayApplies(applyDuration, 2, 3)
+		l, term := c.newLoad(), c.getTerm(1)
+		normal := l.addPeriodicCalls(callStream{20, 128, termraft.PriorityNormal, 1, 1}, secondCount)
+		high := l.addPeriodicCalls(callStream{10, 128, termraft.PriorityHigh, 1, 1}, secondCount)
+		var err error
+		for startedAt := time.Now(); err == nil && time.Since(startedAt) < secondCount*time.Second; time.Sleep(applyDuration / 2) {
+			_, err = term.Propose(t.Context(), newPayload(0))
+		}
+		l.stop()
+		c.delayApplies(0, 2, 3)
+		requireNoError(t, err)
+		normal.expectCommits(t, "normal", 0, 80) // the limit admits no two calls at the very start of a sample
+		high.expectCommits(t, "high", 0, 100)
 	})
 }
