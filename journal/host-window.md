@@ -51,6 +51,5 @@ With 128 bytes, 300 groups and hosts that are short of CPU time, in alternating 
 - An attempt has 16 more bytes. Each dispatch and each commit makes a few more additions and comparisons.
 - A host that has committed nothing for an ET dispatches only its least window in its first round trip, however many groups have calls.
 - A large proposal can wait up to ET/2 behind large ones that will never commit, unless an election ends those first.
-- Entries of 512 KiB at 16 MiB/s, with a round trip of 50 ms, commit about 10 of 34 a second from the start. Before, all committed in the first second, and 5 from the
-  fourth on. The slow start of the bulk lane's connections probably looks like a queue; that was not traced.
+- The bulk lane's slow start looked like a queue, so [large entries on long links](bugs/large-entries-on-long-links.md) stay outside the window.
 - The groups' own `hostLimitBytes` and the ceiling stay. The host's window might replace both; that was not tried.

@@ -3,11 +3,15 @@ package admission
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"time"
 )
 
 // probeIntervalDivisor gives the part of the election timeout after which a full hostWindow without progress admits a proposal.
 const probeIntervalDivisor = 2
+
+// initialTransferBytes is the window with which the transport starts to send a large entry. It doubles in each round trip.
+const initialTransferBytes = 16 << 10
 
 // hostWindow limits the bytes that all groups of a host have dispatched into the links and logs, where no priority applies
 // and no call can be refused any more. The groups' windows cannot, because each admits one proposal of any size. Further
@@ -43,6 +47,8 @@ type Position struct {
 	dispatchedBytes int
 	queuedBytes     int32
 	isLarge         bool
+	// IsExempt says that it stays outside the window, so the other fields are zero.
+	IsExempt bool
 }
 
 func (w *hostWindow) getQueue(isLarge bool) *dispatchQueue {
@@ -88,6 +94,18 @@ func (w *Window) IsWithinHostShare(now, electionTimeout time.Duration, size int,
 	return (ownBytes+size)*(w.Host.busyCount+1) <= w.Host.getWindowLimit(now, electionTimeout)
 }
 
+// EstimateSlowStartTime returns the time that a large entry of size needs for its transfer over empty links, whose round trips
+// add up to roundTrip.
+func EstimateSlowStartTime(roundTrip time.Duration, size int) time.Duration {
+	return time.Duration(bits.Len(uint(size/initialTransferBytes))) * roundTrip
+}
+
+// IsPacedByRoundTrips reports whether an entry's slowStartTime takes the whole queueing delay of the host's window. Its latency
+// then shows no capacity, and the entries that are sent with it add little to that, so it stays outside the window.
+func IsPacedByRoundTrips(electionTimeout, slowStartTime time.Duration) bool {
+	return slowStartTime >= commitQueueWeight*electionTimeout/queueingDelayDivisor
+}
+
 // RecordDispatch adds a proposal to the host's window. isLarge says that it takes the bulk lane.
 func (h *HostLoad) RecordDispatch(size int, isLarge bool) Position {
 	w := &h.window
@@ -108,6 +126,9 @@ func (h *HostLoad) ReleaseUpTo(position Position) {
 
 // MeasureCommit takes the latency from the dispatch of the proposal at position to its commit.
 func (h *HostLoad) MeasureCommit(now, electionTimeout, latency time.Duration, position Position) {
+	if position.IsExempt {
+		return
+	}
 	w := &h.window
 	if now-w.committedAt > electionTimeout {
 		w.current = windowPeriod{}

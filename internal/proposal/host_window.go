@@ -34,6 +34,9 @@ type turnState struct {
 // passHostWindow reports whether the host's window admits call. Otherwise t waits for a turn.
 func (t *Tracker) passHostWindow(call *request.Request, priority request.Priority) bool {
 	h, e, size := t.host, t.host.Environment, call.GetBatchSize()
+	if size == request.GetSize(call.Data) && t.isOutsideHostWindow(call) { // a batch may have small members
+		return true
+	}
 	hasNoRivals := h.turns.waiting.GetLength()+len(h.turns.granted) == 0
 	if t.turn.creditBytes > 0 || hasNoRivals && h.Load.GetRoom(e.Now, e.ElectionTimeout) > 0 {
 		h.Load.RecordProgress(e.Now)
@@ -48,6 +51,20 @@ func (t *Tracker) passHostWindow(call *request.Request, priority request.Priorit
 		h.turns.waiting.Push(priority, struct{}{}, turn{tracker: t, priority: priority, size: size}, size)
 	}
 	return false
+}
+
+// isOutsideHostWindow reports whether the time that call needs depends on its round trips rather than on a queue.
+func (t *Tracker) isOutsideHostWindow(call *request.Request) bool {
+	return admission.IsPacedByRoundTrips(t.host.Environment.ElectionTimeout, t.estimateSlowStartTime(len(call.Data)))
+}
+
+// enterHostWindow counts the dispatch of call, which has size.
+func (t *Tracker) enterHostWindow(call *request.Request, size int) admission.Position {
+	if t.isOutsideHostWindow(call) {
+		return admission.Position{IsExempt: true}
+	}
+	t.turn.creditBytes = max(t.turn.creditBytes-size, 0)
+	return t.host.Load.RecordDispatch(size, t.host.Environment.Limits.IsLarge(len(call.Data)))
 }
 
 // GrantTurns divides the room of the host's window among the first waiting trackers, and adds their groups to

@@ -86,11 +86,10 @@ func (t *Tracker) addAttempt(call *request.Request, sequence, term, firstSequenc
 	if isHigh {
 		t.proposals.window.AddHighBytes(size)
 	}
-	t.turn.creditBytes = max(t.turn.creditBytes-size, 0)
 	t.proposals.attempts.Push(attempt{
 		request: call, sequence: sequence, term: term, firstSequence: firstSequence, isDelegated: isDelegated,
 		dispatch: dispatch{dispatchedAt: t.host.Environment.Now, size: int32(size), isHigh: isHigh, usage: t.proposals.window.Take(size)},
-		position: t.host.Load.RecordDispatch(size, t.host.Environment.Limits.IsLarge(len(call.Data))),
+		position: t.enterHostWindow(call, size),
 	})
 }
 
@@ -181,7 +180,7 @@ func (t *Tracker) releaseApplied(count int, isUpperBound bool) {
 	}
 	last := &applied[count-1]
 	sample := t.host.Monitor.GetSample()
-	networkTime := t.estimateNetworkTime(last.committedAt - last.dispatchedAt)
+	networkTime := t.estimateNetworkTime(last.committedAt-last.dispatchedAt) + t.estimateSlowStartTime(int(last.size)-request.GetSize(nil))
 	// An entry can arrive just after a write has begun, so it waits for two.
 	completion := admission.Completion{
 		Size: int(last.size), Usage: last.usage, CommitLatency: last.committedAt - last.dispatchedAt,
@@ -211,6 +210,18 @@ func (t *Tracker) estimateNetworkTime(commitLatency time.Duration) time.Duration
 		networkTime += t.host.Peers.GetPeer(leader).Health.GetLatestRoundTrip() + 2*sample.HoldTime
 	}
 	return networkTime
+}
+
+// estimateSlowStartTime returns the time that the bulk lane adds to the commit of dataBytes, or zero if they do not take it.
+func (t *Tracker) estimateSlowStartTime(dataBytes int) time.Duration {
+	if !t.host.Environment.Limits.IsLarge(dataBytes) {
+		return 0
+	}
+	roundTrip := t.raft.GetMajorityRoundTrip() // a follower's stands in for its leader's
+	if leader := t.raft.GetLeaderLink(); leader != nil {
+		roundTrip += leader.RoundTrip
+	}
+	return admission.EstimateSlowStartTime(roundTrip, dataBytes)
 }
 
 // MaintainWindow lets the window forget an ended backlog, and refuses the proposals that have waited too long.

@@ -357,3 +357,139 @@ func TestJobThatOutrunsItsMajorityStarvesNoOtherCalls(t *testing.T) {
 		high.expectCommits(t, "high", 0, 100)
 	})
 }
+
+// leadGroupsFrom makes host the leader of all groups.
+func (c *fixture) leadGroupsFrom(host hostID) {
+	c.waitForAllLeaders()
+	for group := range groupID(c.options.groupCount) {
+		requireNoError(c.t, c.GetGroup(host, group+1).TransferLeadership(c.t.Context(), host))
+	}
+}
+
+// proposeBurst proposes size bytes on host in every group at once, and waits for the results.
+func (c *fixture) proposeBurst(host hostID, size int) *streamLoad {
+	l, burst := c.newLoad(), &streamLoad{seconds: make([]streamCounts, 1)}
+	for group := range groupID(c.options.groupCount) {
+		future := c.GetGroup(host, group+1).ProposeAsync(newPayload(size))
+		l.goroutines.Go(func() { burst.recordResult(0, future) })
+	}
+	l.stop()
+	return burst
+}
+
+func TestIdleHostOnLongLinksAdmitsABurstOfLargeEntries(t *testing.T) {
+	for name, test := range map[string]struct {
+		origin    hostID
+		roundTrip time.Duration
+	}{
+		"leader, 16 ms": {1, 16 * time.Millisecond}, "leader, 50 ms": {1, 50 * time.Millisecond},
+		"follower, 8 ms": {2, 8 * time.Millisecond}, "follower, 16 ms": {2, 16 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, options{groupCount: 10, configure: addDelay(test.roundTrip / 2)}, func(t *testing.T, c *fixture) {
+				c.leadGroupsFrom(1)
+				time.Sleep(2 * electionTimeout)
+				c.proposeBurst(test.origin, 1_000_000).expectCommits(t, "burst's", 0, 100)
+			})
+		})
+	}
+}
+
+// divideGroupsAmongHosts needs five hosts. It leaves the groups up to lastGroup on hosts 1, 4 and 5, and the others on
+// hosts 1, 2 and 3. Host 1 leads all.
+func (c *fixture) divideGroupsAmongHosts(lastGroup groupID) {
+	c.leadGroupsFrom(1)
+	for group := groupID(1); group <= groupID(c.options.groupCount); group++ {
+		removedHosts := []hostID{4, 5}
+		if group <= lastGroup {
+			removedHosts = []hostID{2, 3}
+		}
+		for _, host := range removedHosts {
+			requireNoError(c.t, c.GetGroup(1, group).RemoveMember(c.t.Context(), host))
+		}
+	}
+}
+
+func TestLargeEntriesOfDistantGroupsCauseNoRefusalInNearGroups(t *testing.T) {
+	const lastDistantGroup, groupCount, secondCount = 15, 30, 6
+	getDelay := func() time.Duration { return 50 * time.Millisecond }
+	delayLinks := wrapConnections(func(conn net.Conn, from, to hostID) net.Conn {
+		if max(from, to) < 4 {
+			return conn
+		}
+		return netfault.AddDelays(conn, getDelay, getDelay)
+	})
+	runCluster(t, options{hostCount: 5, groupCount: groupCount, configure: delayLinks}, func(t *testing.T, c *fixture) {
+		c.divideGroupsAmongHosts(lastDistantGroup)
+		for _, host := range c.GetHostIDs() {
+			c.delaySyncs(host, 20*time.Millisecond)
+		}
+		l := c.newLoad()
+		near := l.addPeriodicCalls(callStream{50, 100_000, termraft.PriorityNormal, lastDistantGroup + 1, groupCount}, secondCount)
+		l.addPeriodicCalls(callStream{10, 1_000_000, termraft.PriorityNormal, 1, lastDistantGroup}, secondCount)
+		l.stop()
+		near.expectCommits(t, "near groups'", 0, 100)
+	})
+}
+
+// See journal/bugs/healthy-groups-hide-overload.md. The disks of hosts 4 and 5 carry half of their groups' load.
+func TestHealthyGroupsHideNoOverloadOfOtherGroups(t *testing.T) {
+	const lastSlowGroup, groupCount, secondCount = 30, 60, 6
+	configure := func(config *termraft.Config) {
+		if config.HostID >= 4 {
+			config.FS = diskfault.MountVolume(config.FS, volume.NewVirtual(volume.Config{SyncDuration: time.Millisecond, BytesPerSecond: 4 << 20}))
+		}
+	}
+	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
+		runCluster(t, options{hostCount: 5, groupCount: groupCount, configure: configure}, func(t *testing.T, c *fixture) {
+			c.divideGroupsAmongHosts(lastSlowGroup)
+			l := c.newLoad()
+			high := l.addPeriodicCalls(callStream{20, 128, termraft.PriorityHigh, 1, lastSlowGroup}, secondCount)
+			l.addPeriodicCalls(callStream{20, 400_000, termraft.PriorityNormal, 1, lastSlowGroup}, secondCount)
+			l.addPeriodicCalls(callStream{47, 400_000, termraft.PriorityNormal, lastSlowGroup + 1, groupCount}, secondCount)
+			l.stop()
+			high.expectCommits(t, "high", 2, 99)
+		})
+	})
+}
+
+func TestSteadyLoadOfLargeEntriesOnLongLinksIsNoOverload(t *testing.T) {
+	const groupCount, secondCount = 60, 10
+	runCluster(t, options{hostCount: 5, groupCount: groupCount, configure: addDelay(25 * time.Millisecond)}, func(t *testing.T, c *fixture) {
+		c.waitForAllLeaders()
+		l := c.newLoad()
+		large := l.addPeriodicCalls(callStream{20, 500_000, termraft.PriorityNormal, 1, groupCount}, secondCount)
+		l.stop()
+		large.expectCommits(t, "large", 0, 98)
+	})
+}
+
+// See journal/bugs/large-entries-time-out-on-long-links.md.
+func TestLargeEntryOfAFollowerCommitsOnLongLinks(t *testing.T) {
+	knownissue.ExpectFailure(t, "the large calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: 1, configure: addDelay(75 * time.Millisecond)}, func(t *testing.T, c *fixture) {
+			c.leadGroupsFrom(1)
+			time.Sleep(2 * electionTimeout)
+			c.proposeBurst(2, 1_000_000).expectCommits(t, "large", 0, 100)
+		})
+	})
+}
+
+// See journal/bugs/large-entries-on-long-links.md.
+func TestOnsetOfAFloodOfLargeEntriesOnLongLinksFailsNoHighCall(t *testing.T) {
+	const groupCount, secondCount, size = 100, 4, 8 * floodEntryBytes
+	configure := func(config *termraft.Config) {
+		limitDiskBandwidth(config)
+		addDelay(25 * time.Millisecond)(config)
+	}
+	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: groupCount, configure: configure}, func(t *testing.T, c *fixture) {
+			c.waitForAllLeaders()
+			l := c.newLoad()
+			high := l.addStream(callStream{50, 128, termraft.PriorityHigh, 1, groupCount}, secondCount)
+			l.addStream(callStream{3 * floodCapacity / size, size, termraft.PriorityNormal, 1, groupCount}, secondCount)
+			l.stop()
+			high.expectCommits(t, "high", 0, 99)
+		})
+	})
+}
