@@ -17,3 +17,18 @@ other fixes between those commits. All runs passed.
 |---|---|---|---|
 | 7ceb638 | 2.5, 2.2, 2.2 | 4.7, 3.7, 3.7 | 475, 469, 470 |
 | b058931 | 3.1, 2.9, 3.1 | 5.1, 4.7, 4.9 | 412, 410, 417 |
+
+## After the fixes of collapses and hangs
+
+A quiet 32-core VM, three alternating runs of `bench/peers` with blocking calls on any replica, for 4 s after 3 s. The candidate is b27464cb. Cells are each run's p99, in ms.
+
+| | 0.5.0 | Candidate | Cores, median |
+|---|---|---|---|
+| 60,000/s, cloud volume | 6.4, 5.6, 5.6 | 7.8, 6.6, 6.6 | 5.2; 5.0 |
+| 60,000/s, one disk | 5.0, 4.1, 4.2 | 5.4, 4.5, 4.4 | 5.1; 5.1 |
+| 450,000/s | 252, 23, 30 | 34, 30, 39 | 6.5; 7.4 |
+| 3,000 groups at 300,000/s | 58, 28, 26 | 53, 32, 45 | 6.6; 7.2 |
+| `scenarios/lorimer.json`, at 58af3157 | 4.1, 13.5, 4.7 | 6.1, 10.2, 5.1 | 5.6; 5.9 |
+
+The second pair of the last row had much steal. The candidate's median is slower in every row. Before these fixes, other runs had the ratios 1.13 for the cloud volume and 1.12 for the disk,
+against 1.18 and 1.08 here. No run compared the two builds directly, so these figures do not separate the fixes from the commit rule.

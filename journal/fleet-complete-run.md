@@ -69,3 +69,13 @@ new limit. What holds that memory is not traced. 0.4.0 passed its limit of 64 Mi
 
 The question is the second one above, for a library whose commit rule, admission, leadership and control traffic have changed since the run on 500 machines.
 The rehearsal ran 25 machines as processes on one, with a kill and a pause from outside and the deferred check. It passed, and all 57,425 writes committed.
+
+Again no more than 500 machines were available, so the question stays open for 1,000. `machines-500-rack.json` passed at 87fbe9cb, with every output collected.
+The power loss lasted 10.5 s, the pause 6 s, and the cut 19 s, of which 8 went into injecting it and 7 into removing it. The cluster cost 108 core-hours.
+
+| p99; longest gap | Calm | Power loss | Pause | Cut | Ten times the load |
+|---|---|---|---|---|---|
+| 0.5.0 | 92; 681 | 88; 1,234 | 92; 608 | 133; 963 | 177; 1,767 |
+| 87fbe9cb | 84; 1,339 | 59; 2,249 | 66; 745 | 57; 880 | 97; 450 |
+
+Each is one run, on different machines. The hosts used 95 cores instead of 87. The two longer gaps were not traced.
