@@ -177,7 +177,7 @@ Test: `TestRestoreExceedsTheTermsOfRecreationsAfterTheBackup`.
 
 ### A rollback of every host to 0.5.0 after `--used-term`: fixed
 
-[The catalog's term now carries the bound](bugs/later-group-lowers-terms.md) through that release, which deletes it from the registry. That covers a restore, and a recovery of the catalog.
+[The catalog's term now carries the bound](bugs/later-group-lowers-terms.md) through that release, which deletes it from the registry. That covers a recovery of the catalog. A restore finalizes protocol 7, so 0.5.0 refuses its directories.
 
 ### The same after a recovery that has left the catalog alone, or a later rebuild: open
 
@@ -188,10 +188,10 @@ The catalog's term is low then. A fix needs another record that 0.5.0 keeps, or 
 
 All of these need an `Apply` that is not deterministic, a `Snapshot` that omits a field, or damaged memory.
 
-### No majority of hashes: fixed
+### No majority of hashes: fixed until a restart
 
 [The replicas refuse reads and commands.](bugs/disputed-replicas-keep-serving.md) So a dispute also adds no commands to the log that holds its evidence. That log stays until space is
-scarce, and a disputed replica declines every unconfirmed snapshot, so it needs no quarantine.
+scarce, and a disputed replica declines every unconfirmed snapshot, so it needs no quarantine. A replica that restarts forgets the dispute, and serves again while its objector is down.
 
 ### A diverged leader's unconfirmed snapshot, without a dispute: impossible
 
