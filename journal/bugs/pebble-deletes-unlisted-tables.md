@@ -12,6 +12,8 @@
   cannot work: a table's references to blob files were in the lost record. So the files are kept for an expert, and not served.
 - **Cost.** One rename for each sync of the manifest, and one more read of the manifest at a start that finds unlisted tables. A power loss that tears a record leaves the output of one
   flush or compaction for the operator to delete.
+- **Open.** A general checker of power losses has since failed on that directory, in one run, without a lost or wrong answer. If the size were synced with the manifest, a record beyond it would be
+  known as torn. That costs a directory sync for each, and needs an answer for a size that cannot be stored. It was not built. `TestTornManifestRecordLeavesNoQuarantine` is expected to fail.
 - **What remains.** A gap among batches from before the chain existed cannot be detected: those releases stored no
   marker, the applied index is that of the last batch, and the log of the missing ones is gone. Only a comparison of replicas shows it.
 - **Test.** `TestTablesOfADamagedOrLostManifestRecordAreKept`.
