@@ -98,6 +98,7 @@ type Log struct {
 	copies            copyWriter
 	// peerFile holds the durable peer states that the next frame must include.
 	peerFile             peerFile
+	nextPeerFileIndex    int      // in peerFileNames, of the only file that a write may have left invalid
 	durablePeerFileNames []string // their directory entries have been synced
 	indexErr             error    // set if the index lacks part of a durable frame
 

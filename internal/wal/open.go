@@ -150,7 +150,9 @@ func (l *Log) initialize(r *recovery, options *Options) (host wire.StoredHost, e
 		return host, err
 	}
 	if r.detectedLoss == wire.LossDamaged {
-		err = l.rebuildLog(r, &host, options.drawLogID())
+		if err = l.rebuildLog(r, &host, options.drawLogID()); err == nil {
+			err = l.directory.removePeerFiles(&r.listing)
+		}
 	} else if err = l.resumePeerFile(r); err == nil {
 		err = l.resumeLog(r)
 	}

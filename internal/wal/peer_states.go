@@ -11,17 +11,17 @@ import (
 )
 
 // A host stores its peers' watermarks at every tick, also while it is full, when those frames would use up its reserve. So where
-// space is scarce, a batch of only peer states overwrites one of two files instead. That file continues one frame, and the
-// next frame includes its records. See journal/bugs/watermarks-drain-the-reserve.md.
+// space is scarce, a batch of only peer states overwrites two files instead. They continue one frame, and the
+// next frame includes their records. See journal/bugs/watermarks-drain-the-reserve.md.
 
-// peerFileNames are written alternately, so that a torn write leaves the previous one valid.
+// peerFileNames get the same content, one after the other. So a torn write or damage to one file leaves the other valid.
 var peerFileNames = [2]string{"peer-states-0", "peer-states-1"}
 
 // peerFile is the content of one of peerFileNames.
 type peerFile struct {
 	// frameNumber and sequence are those of the frame that states continues.
 	frameNumber, sequence uint64
-	// writeCount is the number of writes since that frame. It selects the file.
+	// writeCount is the number of writes since that frame.
 	writeCount uint64
 	states     []wire.PeerState // all that have changed since that frame, ascending by Host
 }
@@ -57,14 +57,14 @@ func (f *peerFile) encode(logID uint64) []byte {
 }
 
 // decodePeerFile ignores the bytes after the checksum.
-func decodePeerFile(content []byte, logID uint64) (f peerFile, isValid bool) {
+func decodePeerFile(content []byte) (f peerFile, logID uint64, isValid bool) {
 	d := wire.NewDecoder(content)
-	storedLogID := d.ReadFixed64()
+	logID = d.ReadFixed64()
 	f = peerFile{frameNumber: d.ReadFixed64(), sequence: d.ReadFixed64(), writeCount: d.ReadFixed64()}
 	records := d.ReadBytes()
 	checksum := wire.UpdateChecksum(0, content[:len(content)-d.Len()])
-	isValid = d.ReadFixed32() == checksum && d.Err() == nil && storedLogID == logID && f.addRecords(records)
-	return f, isValid
+	isValid = d.ReadFixed32() == checksum && d.Err() == nil && f.addRecords(records)
+	return f, logID, isValid
 }
 
 // canUsePeerFile reports whether batch needs no frame. Without a writeOffset, the next frame may have to supersede a failed one.
@@ -95,10 +95,14 @@ func (l *Log) writePeerFile(batch *Batch) (isWritten bool, err error) {
 	}
 	content := next.encode(l.logID)
 	content = append(content, make([]byte, roundUp(int64(len(content)), l.blockBytes)-int64(len(content)))...)
-	if isWritten = l.overwriteFile(peerFileNames[next.writeCount%2], content) == nil; isWritten {
-		l.peerFile = next
+	for range peerFileNames {
+		if isWritten = l.overwriteFile(peerFileNames[l.nextPeerFileIndex], content) == nil; !isWritten {
+			return false, nil
+		}
+		l.nextPeerFileIndex ^= 1
 	}
-	return isWritten, nil
+	l.peerFile = next
+	return true, nil
 }
 
 // overwriteFile makes content the durable beginning of a file. It takes space only if the file is missing or shorter.
@@ -124,20 +128,27 @@ func (l *Log) overwriteFile(name string, content []byte) error {
 }
 
 // applyPeerFile applies the latest file that continues the last frame, or a frame that a damaged log has lost. An unreadable
-// file counts as an invalid one.
+// file counts as an invalid one. A torn write invalidates at most one file, so two invalid files are damage.
 func (r *recovery) applyPeerFile() error {
+	invalidCount := 0
 	for _, name := range r.listing.peerFileNames {
 		content, err := vfs.ReadFile(r.directory.fs, r.directory.joinPath(name))
 		if err != nil && !vfs.IsDataLoss(err) {
 			return err
 		}
-		next, isValid := decodePeerFile(content, r.metadata.logID)
+		next, logID, isValid := decodePeerFile(content)
+		if !isValid {
+			invalidCount++
+		}
 		isCurrent := next.frameNumber == r.lastFrame.number && next.sequence == r.lastFrame.sequence ||
 			next.frameNumber > r.lastFrame.number && r.detectedLoss == wire.LossDamaged
 		order := cmp.Or(cmp.Compare(next.frameNumber, r.peerFile.frameNumber), cmp.Compare(next.writeCount, r.peerFile.writeCount))
-		if isValid && isCurrent && order > 0 {
-			r.peerFile = next
+		if isValid && logID == r.metadata.logID && isCurrent && order > 0 {
+			r.peerFile, r.peerFileIndex = next, slices.Index(peerFileNames[:], name)
 		}
+	}
+	if invalidCount == len(peerFileNames) {
+		r.reportLoss(wire.LossDamaged, "both %s and %s are invalid", peerFileNames[0], peerFileNames[1])
 	}
 	for _, state := range r.peerFile.states {
 		r.index.peers = putPeerState(r.index.peers, state)
@@ -150,9 +161,14 @@ func (r *recovery) applyPeerFile() error {
 func (l *Log) resumePeerFile(r *recovery) error {
 	d := l.directory
 	if l.peerFile = r.peerFile; l.peerFile.writeCount > 0 {
-		return l.changeDirectory(func() error { return vfs.SyncFile(d.fs, d.joinPath(peerFileNames[l.peerFile.writeCount%2])) })
+		l.nextPeerFileIndex = r.peerFileIndex ^ 1
+		return l.changeDirectory(func() error { return vfs.SyncFile(d.fs, d.joinPath(peerFileNames[r.peerFileIndex])) })
 	}
-	for _, name := range r.listing.peerFileNames {
+	return d.removePeerFiles(&r.listing)
+}
+
+func (d directory) removePeerFiles(listing *directoryListing) error {
+	for _, name := range listing.peerFileNames {
 		if err := errors.Join(d.removeIfPresent(name), d.syncEntries()); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package wal
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -155,13 +156,54 @@ func TestPeerFileSurvivesCopiesAndDamage(t *testing.T) {
 	require.NoError(t, Adopt(adopted, testDirectory))
 	requireWatermark(t, adopted, wire.LossNone, 2)
 
-	damaged := memory.Clone()
-	require.NoError(t, damaged.FlipBit(filepath.Join(testDirectory, peerFileNames[0]), 0))
-	requireWatermark(t, damaged, wire.LossNone, 1)
+	for _, name := range peerFileNames {
+		damaged := memory.Clone()
+		require.NoError(t, damaged.FlipBit(filepath.Join(testDirectory, name), 0))
+		requireWatermark(t, damaged, wire.LossNone, 2)
+	}
 
 	destroyCopies(t, memory)
 	locateLastFrame(log).eraseBytes(t, memory)
 	requireWatermark(t, memory, wire.LossDamaged, 2)
+}
+
+func TestDamageToBothPeerFilesIsReportedOnce(t *testing.T) {
+	memory := newTestMemory()
+	log := openScarceLog(t, memory, true)
+	require.NoError(t, writeWatermark(log, 2, 1), writeWatermark(log, 2, 2), log.Close())
+	for _, name := range peerFileNames {
+		require.NoError(t, memory.FlipBit(filepath.Join(testDirectory, name), 0))
+	}
+	log, host := openTestLog(t, newTestOptions(memory, newRandom(2)))
+	if host.Loss != wire.LossDamaged {
+		t.Fatalf("Loss is %d, expected LossDamaged", host.Loss)
+	}
+	var batch Batch
+	batch.PutHostState(wire.HostState{})
+	require.NoError(t, checkEntry(log, busyGroupID, 1), log.Write(&batch), log.Close())
+	requireWatermark(t, memory, wire.LossNone, 0)
+}
+
+// Otherwise a torn write would leave no valid file.
+func TestInvalidPeerFileIsOverwrittenFirst(t *testing.T) {
+	for _, name := range peerFileNames {
+		memory, invalidPath := newTestMemory(), filepath.Join(testDirectory, name)
+		log := openScarceLog(t, memory, true)
+		require.NoError(t, writeWatermark(log, 2, 1), log.Close(), memory.FlipBit(invalidPath, 0))
+		var writtenPaths []string
+		log, _ = openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+			if operation != vfs.OperationWrite || !slices.Contains(peerFileNames[:], filepath.Base(path)) {
+				return nil
+			}
+			writtenPaths = append(writtenPaths, path)
+			return syscall.EIO
+		}), newRandom(2)))
+		log.PlanReclamation(Volume{IsScarce: true})
+		require.NoError(t, writeWatermark(log, 2, 2), writeWatermark(log, 2, 3))
+		if !slices.Equal(writtenPaths, []string{invalidPath, invalidPath}) {
+			t.Fatalf("the writes went to %v, expected two to %s", writtenPaths, invalidPath)
+		}
+	}
 }
 
 func TestPeerFileFromBeforeARestoreIsVoid(t *testing.T) {

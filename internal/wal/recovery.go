@@ -53,6 +53,7 @@ type recovery struct {
 	durableOldestFrame uint64 // where recovery would start if lastFrame were lost; zero if unknown
 	groups             map[wire.GroupID]recoveredGroup
 	peerFile           peerFile           // the one that index includes, or the zero value
+	peerFileIndex      int                // of peerFile in peerFileNames
 	quarantine         QuarantineManifest // as Open will store it, except for the paths
 
 	detectedLoss wire.Loss
@@ -151,14 +152,14 @@ func (r *recovery) recoverLog(handles *handleCache) error {
 		r.reportLoss(wire.LossDamaged, "frame %d was durable, but the last valid frame is %d",
 			durableFrame, r.lastFrame.number)
 	}
+	if err := r.applyPeerFile(); err != nil {
+		return err
+	}
 	r.resolveGroups()
 	if r.detectedLoss == wire.LossDamaged {
 		if err := r.salvageSoleVoters(); err != nil {
 			return err
 		}
-	}
-	if err := r.applyPeerFile(); err != nil {
-		return err
 	}
 	return r.loadQuarantine()
 }

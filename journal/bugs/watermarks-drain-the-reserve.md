@@ -7,9 +7,11 @@
   reserve, and releases 64 KiB of slack. A log with many live bytes does not reclaim those frames in time.
 - **A fix that was undone:** While the host was full, changed watermarks made no write due. A model that tested it then lost 100 of 162 committed commands, in 4 of 4 runs.
   The full host lacked those entries, and after its restart also the watermark that shows a peer's rollback.
-- **Fix:** While space is scarce, the log stores a batch of only peer states [in place](../../docs/internals/disk-format.md#peer-state-files), in one of two files. The loop and the peer table are unchanged.
+- **Fix:** While space is scarce, the log stores a batch of only peer states [in place](../../docs/internals/disk-format.md#peer-state-files), in two files. The loop and the peer table are unchanged.
   A file names the frame that it continues, and the next frame includes its records. So the log alone orders watermarks and fences, and no offline command knows the files.
-- **Cost:** Two files of 4 KiB for up to about 100 peers, taken once. Such a write first seals the last frame, and the frame after it overlaps no other. A host with enough space does no more I/O.
+- **A bug of the first version,** found by a model that tested it: it wrote the files in turn, and ignored invalid ones. One flipped bit then silently lost the latest watermark, and a
+  peer's rollback lost committed commands. Each write now goes to both files, and two invalid files are reported as damage. The deletion of both is still not detected.
+- **Cost:** Two files of 4 KiB for up to about 100 peers, taken once. Such a write takes two consecutive syncs, first seals the last frame, and the frame after it overlaps no other. A host with enough space does no more I/O.
 - **Remaining:** Release 0.5.0 would ignore the files, and so forget what the host has witnessed. They are therefore used only once the upgrade is finalized, and until then the reserve still drains.
   So it does under a quota, which is not measured.
 - **Tests:** `TestFullHostKeepsItsReserveForDeleteGroup`, beside a program that keeps writing, `TestFullHostRemainsAWitnessAfterItsRestart`, and internal/wal/peer_states_test.go.
