@@ -92,5 +92,5 @@ func (r *recovery) adoptFiles() error {
 	if err := r.directory.writeMetadata(r.metadata); err != nil {
 		return err
 	}
-	return r.directory.removeExtraMarkers(&r.listing)
+	return errors.Join(r.directory.removeExtraMarkers(&r.listing), r.renewSeal())
 }

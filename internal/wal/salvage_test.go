@@ -176,6 +176,42 @@ func TestSoleVoterKeepsTheEntriesOfLastFramesWithDamagedHeaders(t *testing.T) {
 	}
 }
 
+// writeUncopiedCommand writes a command in a frame that is too large for a copy.
+func (f *salvageFixture) writeUncopiedCommand() {
+	for int64(f.batch.Len()) <= f.log.segmentBytes/4 {
+		f.batch.AppendEntries(2, []wire.Entry{buildEntry(2, 1)}, 0)
+	}
+	f.writeCommand()
+}
+
+func TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterAdopt(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.writeMembership()
+	f.writeUncopiedCommand()
+	f.damageLastHeader()
+	adopted := f.memory.CloneWithNewIdentity()
+	require.NoError(t, Adopt(adopted, testDirectory))
+	log, _ := openTestLog(t, newTestOptions(adopted, f.random))
+	require.NoError(t, checkEntry(log, 1, f.lastIndex))
+}
+
+// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
+func TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterARestoredFrame(t *testing.T) {
+	knownissue.ExpectFailure(t, "LastIndex is 2, expected 3", func(t *testing.T) {
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		f.writeCommand()
+		f.damageLastHeader()
+		f.writeUncopiedCommand()
+		f.damageLastHeader()
+		f.memory.CloseAll()
+		_, host := openTestLog(t, newTestOptions(f.memory, f.random))
+		if lastIndex := host.Groups[0].LastIndex; lastIndex != f.lastIndex {
+			t.Fatalf("LastIndex is %d, expected %d", lastIndex, f.lastIndex)
+		}
+	})
+}
+
 func TestDeletionInAFrameWithADamagedHeaderTakesEffect(t *testing.T) {
 	f := newSalvageFixture(t)
 	f.writeMembership()

@@ -78,11 +78,11 @@ func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 	return sealed, err
 }
 
-// moveSealToMarker removes the seal file, after it has made the progress marker cover the sealed frame.
+// moveSealToMarker removes the seal file, after it has made the progress marker cover the sealed frame. It sets r.storedSeal.
 func (r *recovery) moveSealToMarker() error {
 	d, marker := r.directory, r.listing.getOldestMarker()
 	sealed, err := r.readSealedFrame()
-	if err == nil && sealed.frameNumber > marker.frameNumber {
+	if r.storedSeal = sealed; err == nil && sealed.frameNumber > marker.frameNumber {
 		r.listing.markers[0] = sealed
 		if err = d.fs.Rename(d.joinPath(marker.formatName()), d.joinPath(sealed.formatName())); err == nil {
 			err = d.syncEntries()
@@ -92,6 +92,19 @@ func (r *recovery) moveSealToMarker() error {
 		return err
 	}
 	return d.removeIfPresent(sealName)
+}
+
+// renewSeal stores r.storedSeal under the seed of r.metadata. The marker covers that frame, but lacks the body checksum that a
+// sole voter needs after damage to the frame's header.
+func (r *recovery) renewSeal() error {
+	if r.storedSeal.frameNumber == 0 {
+		return nil
+	}
+	s := sealWriter{seed: r.metadata.computeRunSealSeed()}
+	header := frameHeader{number: r.storedSeal.frameNumber, segmentNumber: r.storedSeal.segmentNumber, bodyChecksum: r.sealedBodyChecksum}
+	content := make([]byte, sealSlotCount*sealSlotBytes)
+	copy(content, s.encodeSeal(&header))
+	return r.directory.replaceFile(sealName, temporarySealName, func(vfs.FileInfo) []byte { return content })
 }
 
 // openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.

@@ -67,14 +67,14 @@ func TestSealFileWithABadSectorIsReplaced(t *testing.T) {
 func checkSealFileWithABadSectorIsReplaced(t *testing.T, writeEntry entryWriter) {
 	memory, _ := openLogWithTwoEntries(t, writeEntry)
 	memory.Crash(nil)
-	isRemoved := false
-	log, _ := openTestLog(t, newSealFaultOptions(memory, func(operation vfs.Operation) error {
-		isRemoved = isRemoved || operation == vfs.OperationRemove
-		if !isRemoved && (operation == vfs.OperationRead || operation == vfs.OperationWrite) {
+	isReplaced := false
+	log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		isReplaced = isReplaced || operation == vfs.OperationRename && filepath.Base(path) == temporarySealName
+		if !isReplaced && path == sealPath && (operation == vfs.OperationRead || operation == vfs.OperationWrite) {
 			return syscall.EIO
 		}
 		return nil
-	}))
+	}), newRandom(1)))
 	if err := writeEntry(log, 3); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("Write returned %v, expected EIO", err)
 	}
