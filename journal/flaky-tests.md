@@ -70,6 +70,7 @@ The same method, with 2 to 32 threads on a loaded machine, and with the race det
 | `TestRollbackToAnEnrolledReplicaHaltsOneSideAndDeletesNothing` | 8 of 1,032 | 0 of 586 | Product: [a leader was elected before its replay](bugs/leader-elected-before-its-replay.md) |
 | `TestOnsetOfAFloodFailsNoHighCall`, large entries | 2 of about 1,000 | 0 of 806 | Product: [an overlapping write passed for a slow sync](bugs/overlapping-write-measures-the-sync.md) |
 | `TestSlowHostHandsOverWithinTwoSecondsAndGetsNoGroupBack`, on other streams | 4 of 24 | 0 of 24 | Test: [its pauses could cause a suspicion](bugs/pause-without-penalty.md) |
+| `TestBacklogOfAnOutageIsSentAsTheHostAnswers` | 5 of 1,400 | 0 of 1,261 | Test: it counted a lookup of the group, to which the backlog's limit does not apply |
 | `TestSeeds`, seed 18762 | 1 of 18,762 seeds | passes | Simulator: it erased an unsealed frame before that of a failed write. See below |
 
 The flood's margins were wide in 12 runs, and hid its rare failure. That came only with 32 threads on contended cores: 394 runs with two

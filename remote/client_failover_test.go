@@ -242,7 +242,12 @@ func TestBacklogOfAnOutageIsSentAsTheHostAnswers(t *testing.T) {
 			synctest.Wait()
 		}
 		client.mutex.Lock()
-		hosts[0] = func(net.Conn, wireReply) { receivedCount.Add(1) }
+		hosts[0] = func(_ net.Conn, reply wireReply) {
+			// A lookup of the group takes a slot if one is free, but does not wait for one.
+			if reply.opcode != opcodeLocateGroup || receivedCount.Load() < maxBacklogAttempts {
+				receivedCount.Add(1)
+			}
+		}
 		client.mutex.Unlock()
 		time.Sleep(time.Second)
 		if receivedCount.Load() != maxBacklogAttempts {
