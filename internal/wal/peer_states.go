@@ -17,6 +17,8 @@ import (
 // peerFileNames get the same content, one after the other. So a torn write or damage to one file leaves the other valid.
 var peerFileNames = [2]string{"peer-states-0", "peer-states-1"}
 
+const temporaryPeerFileName = "peer-states.tmp"
+
 // peerFile is the content of one of peerFileNames.
 type peerFile struct {
 	// frameNumber and sequence are those of the frame that states continues.
@@ -47,13 +49,15 @@ func (f *peerFile) appendRecords(buffer []byte) []byte {
 	return buffer
 }
 
-func (f *peerFile) encode(logID uint64) []byte {
+// encode returns the content of a file, padded to a multiple of blockBytes.
+func (f *peerFile) encode(logID uint64, blockBytes int64) []byte {
 	var buffer []byte
 	for _, value := range [...]uint64{logID, f.frameNumber, f.sequence, f.writeCount} {
 		buffer = wire.AppendFixed64(buffer, value)
 	}
 	buffer = wire.AppendBytes(buffer, f.appendRecords(nil))
-	return binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
+	buffer = binary.LittleEndian.AppendUint32(buffer, wire.UpdateChecksum(0, buffer))
+	return append(buffer, make([]byte, roundUp(int64(len(buffer)), blockBytes)-int64(len(buffer)))...)
 }
 
 // decodePeerFile ignores the bytes after the checksum.
@@ -93,8 +97,7 @@ func (l *Log) writePeerFile(batch *Batch) (isWritten bool, err error) {
 	if !next.addRecords(batch.records) {
 		return false, nil
 	}
-	content := next.encode(l.logID)
-	content = append(content, make([]byte, roundUp(int64(len(content)), l.blockBytes)-int64(len(content)))...)
+	content := next.encode(l.logID, l.blockBytes)
 	for range peerFileNames {
 		if isWritten = l.overwriteFile(peerFileNames[l.nextPeerFileIndex], content) == nil; !isWritten {
 			return false, nil
@@ -156,13 +159,14 @@ func (r *recovery) applyPeerFile() error {
 	return nil
 }
 
-// resumePeerFile syncs the file that recovery has applied, which it may have read from the page cache alone. It removes outdated
-// files: after a restore, the log could reach their frame number again.
+// resumePeerFile replaces the file that recovery has applied: it may have read it from the page cache alone, and a sync after a
+// failed one writes nothing. It removes outdated files: after a restore, the log could reach their frame number again.
 func (l *Log) resumePeerFile(r *recovery) error {
 	d := l.directory
 	if l.peerFile = r.peerFile; l.peerFile.writeCount > 0 {
 		l.nextPeerFileIndex = r.peerFileIndex ^ 1
-		return l.changeDirectory(func() error { return vfs.SyncFile(d.fs, d.joinPath(peerFileNames[r.peerFileIndex])) })
+		encode := func(vfs.FileInfo) []byte { return l.peerFile.encode(l.logID, l.blockBytes) }
+		return l.changeDirectory(func() error { return d.replaceFile(peerFileNames[r.peerFileIndex], temporaryPeerFileName, encode) })
 	}
 	return d.removePeerFiles(&r.listing)
 }

@@ -225,3 +225,30 @@ func TestPeerFileFromBeforeARestoreIsVoid(t *testing.T) {
 	}
 	requireWatermark(t, memory, wire.LossNone, 0)
 }
+
+// After a failed sync the file stays readable, but never becomes durable.
+func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart(t *testing.T) {
+	memory := newTestMemory()
+	isFailing := false
+	log := openScarceLog(t, vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if !isFailing || operation != vfs.OperationWrite {
+			return nil
+		}
+		if !slices.Contains(peerFileNames[:], filepath.Base(path)) {
+			return syscall.EIO // the process ends before the frame that would supersede the file
+		}
+		memory.FailNextSync()
+		return nil
+	}), true)
+	require.NoError(t, writeWatermark(log, 2, 1))
+	isFailing = true
+	if writeWatermark(log, 2, 2) == nil {
+		t.Fatal("Write returned nil after a failed sync")
+	}
+	memory.CloseAll()
+	if _, host := openTestLog(t, newTestOptions(memory, newRandom(2))); len(host.Peers) != 1 || host.Peers[0].Watermark.Sequence != 2 {
+		t.Fatalf("the peers are %+v, expected one with sequence 2", host.Peers)
+	}
+	memory.Crash(nil)
+	requireWatermark(t, memory, wire.LossNone, 2)
+}
