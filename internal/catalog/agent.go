@@ -120,6 +120,9 @@ func NewAgent(config Config, stored *wire.StoredHost, now time.Duration) *Agent 
 	}
 	a.isDeclaredLost, a.isDecommissioned = a.stored.IsDeclaredLost, a.stored.IsDecommissioned
 	a.publishExclusion() // before the program can start a group
+	if len(a.stored.OutdatedLineages) > 0 {
+		a.publishOutdatedLineages()
+	}
 	a.haltBesideSecondCluster()
 	a.raiseTermBound(a.stored.TermBound) // that of an offline command has no Since
 	if stored.WasIntactFormat1 && a.stored.IsNew {

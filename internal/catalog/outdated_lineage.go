@@ -3,8 +3,10 @@ package catalog
 import (
 	"cmp"
 	"errors"
+	"maps"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/identity"
+	"github.com/lorimer-scheduling/termraft/internal/loop"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -38,13 +40,22 @@ func (a *Agent) maintainOutdatedLineage(r *replica) {
 	lineage, isStored := a.stored.OutdatedLineages[r.id]
 	if isStored && r.isStored && (!a.hasOutdatedLineage(r) || r.record != nil && r.record.Lineage == lineage) {
 		a.registry.Update(func(content *identity.Content) { delete(content.OutdatedLineages, r.id) })
+		a.publishOutdatedLineages()
 	}
-	if _, isConfirmed := r.checkOutdatedLog(); isConfirmed && !a.hasOutdatedLineage(r) {
+	// A recovery of a destroyed group may have led before the catalog answered, and then no longer waits for it at a start.
+	isOriginDestroyed := r.record != nil && r.summary.Latest != nil && r.summary.IsCommittedVoter &&
+		r.record.IsOriginDestroyed(r.summary.Latest.Lineage)
+	if _, isConfirmed := r.checkOutdatedLog(); (isConfirmed || isOriginDestroyed) && !a.hasOutdatedLineage(r) {
 		a.registry.Update(func(content *identity.Content) {
 			if content.OutdatedLineages == nil {
 				content.OutdatedLineages = map[wire.GroupID]uint64{}
 			}
 			content.OutdatedLineages[r.id] = r.summary.Latest.Lineage
 		})
+		a.publishOutdatedLineages()
 	}
+}
+
+func (a *Agent) publishOutdatedLineages() {
+	a.environment.PostEvent(loop.SetOutdatedLineages(maps.Clone(a.stored.OutdatedLineages)))
 }

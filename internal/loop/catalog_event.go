@@ -22,6 +22,7 @@ type clusterState struct {
 	nextComparisonAt time.Duration
 	err              error        // see SetClusterError
 	exclusion        *ExcludeHost // nil unless the host is excluded
+	outdatedLineages SetOutdatedLineages
 }
 
 // repairCatalogState rebuilds a replica of the catalog whose hash differs from the majority's, for which a group needs an
@@ -133,6 +134,18 @@ func (event ExcludeHost) handle(l *Loop) {
 	for _, r := range l.running {
 		event.haltReplica(r)
 		l.markDirty(r)
+	}
+}
+
+// SetOutdatedLineages lists the kept logs of destroyed groups. Their replicas halt as they start, because a sole voter can lead
+// before its first SetHint.
+type SetOutdatedLineages map[wire.GroupID]uint64
+
+func (event SetOutdatedLineages) handle(l *Loop) { l.cluster.outdatedLineages = event }
+
+func (event SetOutdatedLineages) haltIfListed(r *replica) {
+	if lineage, isListed := event[r.id]; isListed && r.raft.GetLastIndex() > 0 && wire.HaveSameOrigin(lineage, r.raft.GetMembership().Lineage) {
+		r.raft.SetHint(raft.Hint{IsSuperseded: true})
 	}
 }
 

@@ -113,6 +113,7 @@ func (event StartGroup) handle(l *Loop) {
 	if exclusion := l.cluster.exclusion; exclusion != nil {
 		exclusion.haltReplica(r)
 	}
+	l.cluster.outdatedLineages.haltIfListed(r)
 	l.assignSlot(r)
 	l.updateWeight(r)
 	group.RunningIndex = len(l.running)
