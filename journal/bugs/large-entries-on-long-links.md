@@ -20,3 +20,8 @@
   they need no overload. A bulk lane that kept its window between transfers might remove the need for the exemption; that was not tried.
 - **Tests:** `TestIdleHostOnLongLinksAdmitsABurstOfLargeEntries`, `TestLargeEntriesOfDistantGroupsCauseNoRefusalInNearGroups` and
   `TestSteadyLoadOfLargeEntriesOnLongLinksIsNoOverload`. `TestOnsetOfAFloodOfLargeEntriesOnLongLinksFailsNoHighCall` is expected to fail.
+
+Two later finds are open, both by a model that tested admission on real processes. No fix was tried.
+
+- The onset of a flood of 1 MiB entries fails 11 to 15% of the high-priority calls already at a round trip of 10 ms, and 9.7% at 4 ms with an ET of 400 ms.
+- Idle hosts with syncs of 70 ms refuse 21 and 30 of a burst of 100 entries of 300 kB. e7e3cd94 commits all. By the code, `MeasureCommit` takes those syncs for a queue.

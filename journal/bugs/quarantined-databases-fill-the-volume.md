@@ -14,3 +14,6 @@
 - **Cost.** Each start opens the quarantined databases read-only.
 - **Tests.** `TestQuarantineIsDeletedOnceItsGroupsAreRestored`, `TestQuarantinesOfTheLastCopiesStayUntilTheGroupIsDestroyed`.
   `TestUnreadableQuarantineIsDeletedOnceAllGroupsServe` is expected to fail.
+
+**Also open,** found by a model that tested `pebblestore`: a quarantine stays if one of its groups was destroyed and created again on that host.
+`IsStateAbandoned` is false while the host has a replica with the id, which only the live database needs. No fix was tried.
