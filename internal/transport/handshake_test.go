@@ -201,6 +201,11 @@ func TestVersion3AcceptorCanExplainRefusal(t *testing.T) {
 }
 
 func TestRaisedMinimumVersionClosesOnlyOlderConnections(t *testing.T) {
+	t.Run("idle", func(t *testing.T) { checkRaisedMinimumVersion(t, false) })
+	t.Run("sending", func(t *testing.T) { checkRaisedMinimumVersion(t, true) })
+}
+
+func checkRaisedMinimumVersion(t *testing.T, sendsBeforeTick bool) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		var minVersion atomic.Uint64
 		minVersion.Store(OldestProtocolVersion)
@@ -219,7 +224,9 @@ func TestRaisedMinimumVersionClosesOnlyOlderConnections(t *testing.T) {
 		}
 		sendFrames("before")
 		minVersion.Store(ProtocolVersion)
-		host.sendText(2, "before the next tick")
+		if sendsBeforeTick {
+			host.sendText(2, "before the next tick")
+		}
 		time.Sleep(testTimeout / 2)
 		sendFrames("after")
 		host.expectFrames(t, "before")

@@ -119,3 +119,34 @@ func TestStagedEntriesAreWrittenInPieces(t *testing.T) {
 		t.Fatalf("Loss is %d and %d entries were read, expected no loss and the %d written ones", host.Loss, len(actual), entryCount)
 	}
 }
+
+func TestPieceLeavesAFrameThatHasOutgrownTheGapIntact(t *testing.T) {
+	const pieceBytes = 1 << 10
+	random := newRandom(1)
+	options := newTestOptions(newTestMemory(), random)
+	options.SegmentBytes = 64 << 10
+	log, _ := openTestLog(t, options)
+	runMaintenance(t, log)
+	data := generateBytes(random, 4*pieceBytes)
+	var batch Batch
+	batch.PutHardState(1, wire.HardState{Replica: 1, Term: 1})
+	batch.StageData(data, 0, pieceBytes)
+	require.NoError(t, log.Write(&batch))
+	if log.staging.stagedBytes == 0 {
+		t.Fatal("stagedBytes is 0, expected the first piece")
+	}
+
+	// This frame covers the offset of the second piece.
+	expected := []wire.Entry{{Index: 1, Term: 1, Data: generateBytes(random, int(log.staging.offset-log.writeOffset)+len(data))}}
+	batch.Reset()
+	batch.AppendEntries(1, expected, 0)
+	batch.StageData(data, pieceBytes, 2*pieceBytes)
+	require.NoError(t, log.Write(&batch))
+	if log.staging.segmentNumber != log.lastSegmentNumber {
+		t.Fatalf("the frame is in segment %d, expected %d", log.lastSegmentNumber, log.staging.segmentNumber)
+	}
+	actual, err := log.ReadEntries(1, 1, 1, 1<<20)
+	if require.NoError(t, err, log.Close()); !reflect.DeepEqual(actual, expected) {
+		t.Fatal("the entry that was read differs from the written one")
+	}
+}
