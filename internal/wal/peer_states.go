@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -166,7 +167,12 @@ func (l *Log) resumePeerFile(r *recovery) error {
 	if l.peerFile = r.peerFile; l.peerFile.writeCount > 0 {
 		l.nextPeerFileIndex = r.peerFileIndex ^ 1
 		encode := func(vfs.FileInfo) []byte { return l.peerFile.encode(l.logID, l.blockBytes) }
-		return l.changeDirectory(func() error { return d.replaceFile(peerFileNames[r.peerFileIndex], temporaryPeerFileName, encode) })
+		name := peerFileNames[r.peerFileIndex]
+		err := l.changeDirectory(func() error { return d.replaceFile(name, temporaryPeerFileName, encode) })
+		if reserve.IsVolumeFull(err) { // a start must need no new block once the reserve is depleted
+			return vfs.SyncFile(d.fs, d.joinPath(name))
+		}
+		return err
 	}
 	return d.removePeerFiles(&r.listing)
 }

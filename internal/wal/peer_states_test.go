@@ -252,3 +252,19 @@ func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart(t *testing.T) {
 	memory.Crash(nil)
 	requireWatermark(t, memory, wire.LossNone, 2)
 }
+
+func TestLogOpensWithoutSpaceForANewPeerFile(t *testing.T) {
+	memory := newTestMemory()
+	log := openScarceLog(t, memory, true)
+	require.NoError(t, writeWatermark(log, 2, 1), log.Close())
+	log, host := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+		if operation == vfs.OperationWrite && filepath.Base(path) == temporaryPeerFileName {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), newRandom(2)))
+	if require.NoError(t, log.Close()); len(host.Peers) != 1 {
+		t.Fatalf("the peers are %+v, expected one", host.Peers)
+	}
+	requireWatermark(t, memory, wire.LossNone, 1)
+}

@@ -10,4 +10,6 @@
 - **Cost:** One write of the registry.
 - **What remains:** The first start still acknowledges writes until the recovered catalog answers: 1,621 to 2,395 in three runs, and none when the survivors
   started together. No fix was tried. If no survivor has heard of the destruction, nothing can show it.
+  A second model found three more gaps, all older than the fix: the halt is visible about 1 ms before it is durable, a learner among the survivors neither halts nor is deleted,
+  and `backup --allow-stale` refuses the halted replica.
 - **Tests:** `TestRecoveryOfADestroyedGroupStaysHaltedAfterARestartWithoutTheCatalog`. `TestRecoveryOfADestroyedGroupAcknowledgesNoWriteBeforeTheCatalogAnswers` is expected to fail.
