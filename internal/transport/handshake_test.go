@@ -205,6 +205,28 @@ func TestRaisedMinimumVersionClosesOnlyOlderConnections(t *testing.T) {
 	t.Run("sending", func(t *testing.T) { checkRaisedMinimumVersion(t, true) })
 }
 
+// No time passes here, so no keepalive lets the writer close the connection instead.
+func TestTickClosesAnOlderConnection(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
+		var minVersion atomic.Uint64
+		minVersion.Store(OldestProtocolVersion)
+		host := startHost(t, network, 1, func(c *Config) {
+			c.GetVersions = func() VersionRange { return VersionRange{minVersion.Load(), ProtocolVersion} }
+		})
+		startHost(t, network, 2, func(c *Config) {
+			c.GetVersions = func() VersionRange { return VersionRange{OldestProtocolVersion, ProtocolVersion - 1} }
+		})
+		host.sendText(2, "before")
+		time.Sleep(testTimeout / 2)
+		synctest.Wait()
+		connection := host.getSender(2, wire.LaneData)
+		minVersion.Store(ProtocolVersion)
+		expectEqual(t, "is closed before the tick", connection.ctx.Err() != nil, false)
+		host.tickConnections(0)
+		expectEqual(t, "is closed after the tick", connection.ctx.Err() != nil, true)
+	})
+}
+
 func checkRaisedMinimumVersion(t *testing.T, sendsBeforeTick bool) {
 	runWithNetwork(t, func(t *testing.T, network *memnet.Network) {
 		var minVersion atomic.Uint64
