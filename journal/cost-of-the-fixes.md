@@ -31,4 +31,13 @@ A quiet 32-core VM, three alternating runs of `bench/peers` with blocking calls 
 | `scenarios/lorimer.json`, at 58af3157 | 4.1, 13.5, 4.7 | 6.1, 10.2, 5.1 | 5.6; 5.9 |
 
 The second pair of the last row had much steal. The candidate's median is slower in every row. Before these fixes, other runs had the ratios 1.13 for the cloud volume and 1.12 for the disk,
-against 1.18 and 1.08 here. No run compared the two builds directly, so these figures do not separate the fixes from the commit rule.
+against 1.18 and 1.08 here.
+
+A direct comparison of the builds before and after these fixes shows no cost beyond the noise, so the distance to 0.5.0 is older. It had four alternating runs of 3 s on a quiet VM.
+
+| p99 of each run, in ms | e7e3cd94 | 6ccf6e07 |
+|---|---|---|
+| 60,000/s, cloud volume | 8.0, 6.7, 7.1, 6.9 | 7.0, 6.7, 6.2, 7.5 |
+| 450,000/s | 128, 26, 26, 40 | 16, 16, 38, 66 |
+| 3,000 groups at 300,000/s | 26, 22, 56, 42 | 40, 30, 37, 86 |
+| 3,000 groups at 600,000/s, async | 471, 56, 53, 369 | 50, 30, 75, 98 |
