@@ -79,3 +79,13 @@ threads all passed. Its cause, the wrong estimate, showed in half of the runs, s
 In seed 18762 a write had stored its frame, but not its seal. The simulator then erased the frame before it as an unsealed tail, which is damage within the log.
 The host reported that, and so gave up its replica ids. The audits accept that outcome, but the check of a real start did not, and now does. The start had kept
 9 of 19 entries, probably because the last frame had relocated those, and recovery prefers what follows the damage. The peers refilled the others.
+
+## After the third round of fixes
+
+| Test | Before | After | Cause |
+|---|---|---|---|
+| `TestLaggingReaderKeepsItsLogWhileAMemberIsDown` | 1 in CI; 3 of 303 | 0 of 600 | Test: its reader began at the zero position, in a group that had had no reader. See below |
+
+The first command made a checkpoint due before it was applied, so the checkpoint covered only the three entries of the elections. Every member had stored those,
+and `iter.Pull2` opens the reader only at the first `next`, so nothing held them. The reader now begins after a command that the absent member lacks.
+With the original bug planted in `releaseLog`, the test fails in 20 of 20 runs.

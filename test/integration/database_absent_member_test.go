@@ -41,7 +41,12 @@ func commitMebibytes(t *testing.T, leader *termraft.Group, count int) {
 
 func TestLaggingReaderKeepsItsLogWhileAMemberIsDown(t *testing.T) {
 	runWithAbsentMember(t, 3, func(t *testing.T, _ *databaseCluster, leader *termraft.Group) {
-		next, stop := iter.Pull2(leader.ReadEntries(t.Context(), termraft.Position{}))
+		// Until the first call of next, only the absent member holds the log, and only the entries that it has not stored.
+		result, err := leader.Propose(t.Context(), newPayload(0))
+		requireNoError(t, err)
+		start, err := leader.GetPosition(t.Context(), result.Index)
+		requireNoError(t, err)
+		next, stop := iter.Pull2(leader.ReadEntries(t.Context(), start))
 		defer stop()
 		readCommands := func(count int) (lastIndex uint64) {
 			for range count {
