@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/lorimer-scheduling/termraft/internal/reserve"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
 )
@@ -89,8 +90,14 @@ func (r *recovery) adoptFiles() error {
 	if err := r.directory.recordMarkerIdentity(&r.listing, &r.metadata); err != nil {
 		return err
 	}
-	if err := r.directory.writeMetadata(r.metadata); err != nil {
+	err := reserve.New(r.directory.fs, r.directory.path).RunWrite(defaultBlockBytes, 0, func() error {
+		if err := r.renewSeal(); err != nil {
+			return err
+		}
+		return r.directory.writeMetadata(r.metadata)
+	})
+	if err != nil {
 		return err
 	}
-	return errors.Join(r.directory.removeExtraMarkers(&r.listing), r.renewSeal())
+	return r.directory.removeExtraMarkers(&r.listing)
 }

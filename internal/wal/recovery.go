@@ -32,6 +32,8 @@ type recovery struct {
 	storedSeal progressMarker
 	// sealedBodyChecksum is the bodyChecksum of that frame, unless a release before 0.6.0 has written the seal.
 	sealedBodyChecksum uint32
+	// sealOffset is that of storedSeal in its file.
+	sealOffset int64
 
 	// tailFrames holds the last frame of the newest segment, after the predecessors that it has overlapped.
 	tailFrames []frame

@@ -56,7 +56,8 @@ type sealWriter struct {
 	isUnlinked atomic.Bool
 }
 
-// readSealedFrame returns the latest frame with a valid seal, or zero, and sets r.sealedBodyChecksum. An unreadable seal counts as an invalid one.
+// readSealedFrame returns the latest frame with a valid seal, or zero, and sets r.sealedBodyChecksum and r.sealOffset. An
+// unreadable seal counts as an invalid one.
 func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 	if len(r.listing.markers) != 1 { // a restore over the files may have left the seals of a later state
 		return sealed, nil
@@ -72,13 +73,13 @@ func (r *recovery) readSealedFrame() (sealed progressMarker, err error) {
 		isValid := checksum == wire.UpdateChecksum(r.metadata.computeRunSealSeed(), body) ||
 			checksum == wire.UpdateChecksum(r.metadata.computeSealSeed(), body)
 		if isValid && next.frameNumber > sealed.frameNumber {
-			sealed, r.sealedBodyChecksum = next, d.ReadFixed32()
+			sealed, r.sealedBodyChecksum, r.sealOffset = next, d.ReadFixed32(), int64(offset)
 		}
 	}
 	return sealed, err
 }
 
-// moveSealToMarker removes the seal file, after it has made the progress marker cover the sealed frame. It sets r.storedSeal.
+// moveSealToMarker makes the progress marker cover the sealed frame, and sets r.storedSeal. It removes a file without a valid seal.
 func (r *recovery) moveSealToMarker() error {
 	d, marker := r.directory, r.listing.getOldestMarker()
 	sealed, err := r.readSealedFrame()
@@ -88,23 +89,28 @@ func (r *recovery) moveSealToMarker() error {
 			err = d.syncEntries()
 		}
 	}
-	if err != nil {
+	if err != nil || sealed.frameNumber > 0 {
 		return err
 	}
 	return d.removeIfPresent(sealName)
 }
 
 // renewSeal stores r.storedSeal under the seed of r.metadata. The marker covers that frame, but lacks the body checksum that a
-// sole voter needs after damage to the frame's header.
+// sole voter needs after damage to the frame's header. The other block keeps the seal that is valid until r.metadata is stored.
 func (r *recovery) renewSeal() error {
 	if r.storedSeal.frameNumber == 0 {
 		return nil
 	}
 	s := sealWriter{seed: r.metadata.computeRunSealSeed()}
 	header := frameHeader{number: r.storedSeal.frameNumber, segmentNumber: r.storedSeal.segmentNumber, bodyChecksum: r.sealedBodyChecksum}
-	content := make([]byte, sealSlotCount*sealSlotBytes)
-	copy(content, s.encodeSeal(&header))
-	return r.directory.replaceFile(sealName, temporarySealName, func(vfs.FileInfo) []byte { return content })
+	file, err := r.directory.fs.Open(r.directory.joinPath(sealName))
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(s.encodeSeal(&header), r.sealOffset^sealSlotBytes); err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // openSealFile reuses the file of the previous run, which takes no space. After a failure, Write tries again.
