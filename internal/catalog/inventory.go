@@ -23,6 +23,8 @@ import (
 type inventoryRequest struct {
 	// Recovered maps each group that the asker has recovered to the last entry from before that recovery.
 	Recovered map[wire.GroupID]wire.Position `json:"recovered,omitempty"`
+	// Lineages maps the same groups to their lineages.
+	Lineages map[wire.GroupID]uint64 `json:"lineages,omitempty"`
 	// Replaced is identity.Recovery.Replaced.
 	Replaced map[wire.GroupID]uint64 `json:"replaced,omitempty"`
 	// IsForRebuild says that the asker runs a RebuildCatalog.
@@ -48,6 +50,8 @@ type inventoryAnswer struct {
 	BootstrapHost wire.HostID `json:"founder,omitempty"`
 	// Advanced lists the groups of the request of which the host has a later membership.
 	Advanced []wire.GroupID `json:"advanced,omitempty"`
+	// Destroyed lists the groups of the request that the host's copy of the catalog shows as destroyed.
+	Destroyed []wire.GroupID `json:"destroyed,omitempty"`
 	// VotesInReplaced says that the host is still a voter in one of the lineages that the asker has replaced.
 	VotesInReplaced bool `json:"votes,omitempty"`
 	// ExemptDirectory is the result of findExemptDirectory.
@@ -92,7 +96,9 @@ func (a *Agent) advanceInventory(c *inventory) (answers map[wire.HostID]*invento
 		}
 	}
 	a.advanceSurvey(&c.survey, pending, surveyRequest{
-		Inventory: &inventoryRequest{Recovered: a.recovery.listGroups(), IsForRebuild: c.isForRebuild},
+		Inventory: &inventoryRequest{
+			Recovered: a.recovery.listGroups(), Lineages: maps.Clone(a.recovery.lineages), IsForRebuild: c.isForRebuild,
+		},
 	})
 	if len(silent) > 0 {
 		err = fmt.Errorf("hosts %v do not answer", silent)
@@ -134,6 +140,7 @@ func (a *Agent) answerInventory(m *message, asked *inventoryRequest) {
 		KnownHosts: catalogstate.NewHostSet(a.listInventoryHosts()), Advanced: a.listAdvancedGroups(a.omitGivenUpGroups(asked.Recovered)),
 		VotesInReplaced: a.votesInAny(asked.Replaced),
 	}
+	answer.Destroyed = a.listDestroyedGroups(asked)
 	var decommissioned []wire.HostID
 	for host, peer := range a.registry.GetPeers() {
 		if peer.IsDecommissioned {

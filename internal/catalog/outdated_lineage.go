@@ -43,8 +43,7 @@ func (a *Agent) maintainOutdatedLineage(r *replica) {
 		a.publishOutdatedLineages()
 	}
 	// A recovery of a destroyed group may have led before the catalog answered, and then no longer waits for it at a start.
-	isOriginDestroyed := r.record != nil && r.summary.Latest != nil && r.summary.IsCommittedVoter &&
-		r.record.IsOriginDestroyed(r.summary.Latest.Lineage)
+	isOriginDestroyed := r.record != nil && r.summary.Latest != nil && r.record.IsOriginDestroyed(r.summary.Latest.Lineage)
 	if _, isConfirmed := r.checkOutdatedLog(); (isConfirmed || isOriginDestroyed) && !a.hasOutdatedLineage(r) {
 		a.registry.Update(func(content *identity.Content) {
 			if content.OutdatedLineages == nil {

@@ -20,7 +20,9 @@ import (
 // recovery is the agent's progress with a identity.Recovery.
 type recovery struct {
 	// groups maps each promoted replica that has not led yet to the last entry from before its recovery.
-	groups    map[wire.GroupID]wire.Position
+	groups map[wire.GroupID]wire.Position
+	// lineages maps the same replicas to their lineages.
+	lineages  map[wire.GroupID]uint64
 	inventory inventory
 	// lostSurvey asks the lost hosts whether they still vote.
 	lostSurvey survey
@@ -38,6 +40,8 @@ type recovery struct {
 	isCatalogConfirmed bool
 	// advancedHosts maps a group to the hosts that have a later membership than the recovered log.
 	advancedHosts map[wire.GroupID][]wire.HostID
+	// destructionWitnesses maps a group to the hosts whose copies of the catalog show it as destroyed.
+	destructionWitnesses map[wire.GroupID][]wire.HostID
 }
 
 func (r *recovery) listGroups() map[wire.GroupID]wire.Position { return maps.Clone(r.groups) }
@@ -52,10 +56,12 @@ func (a *Agent) advanceRecovery() {
 		a.checkLostHosts()
 	}
 	state.groups = map[wire.GroupID]wire.Position{}
+	state.lineages = map[wire.GroupID]uint64{}
 	needsInventory := a.hasUnannouncedCatalog()
 	for _, r := range a.replicas.list {
 		if r.summary.RecoveredAfter.Index != 0 {
 			state.groups[r.id] = r.summary.RecoveredAfter
+			state.lineages[r.id] = r.summary.Latest.Lineage
 			needsInventory = needsInventory || !r.hint.IsSuperseded
 		}
 	}
@@ -93,10 +99,14 @@ func (a *Agent) advanceRecovery() {
 		return slices.Contains(lostHosts, host)
 	})
 	state.advancedHosts = map[wire.GroupID][]wire.HostID{}
+	state.destructionWitnesses = map[wire.GroupID][]wire.HostID{}
 	state.answeredHosts = slices.Sorted(maps.Keys(answers))
 	for _, host := range state.answeredHosts {
 		for _, id := range answers[host].Advanced {
 			state.advancedHosts[id] = append(state.advancedHosts[id], host)
+		}
+		for _, id := range answers[host].Destroyed {
+			state.destructionWitnesses[id] = append(state.destructionWitnesses[id], host)
 		}
 	}
 	if isComplete && !state.isCatalogConfirmed && a.hasUnannouncedCatalog() && a.stored.SavedCatalog == nil {
@@ -283,7 +293,7 @@ func (a *Agent) GetRecoveredPosition(id wire.GroupID) (position wire.Position, i
 }
 
 // checkRecovery reports whether r, which a recovery or a restore has made the only voter, may lead. Otherwise it may
-// say why not. The catalog gets the time of an election to object, because only it knows of a destroyed group.
+// say why not. The catalog gets the time of an election to object, because a skipped host may know of a destruction.
 func (a *Agent) checkRecovery(r *replica, record *catalogstate.GroupRecord) (isConfirmed bool, err error) {
 	if r.summary.RecoveredAfter.Index == 0 {
 		return false, nil
@@ -307,6 +317,9 @@ func (a *Agent) checkRecovery(r *replica, record *catalogstate.GroupRecord) (isC
 	case len(state.advancedHosts[r.id]) > 0:
 		return false, fmt.Errorf("this replica was recovered, but hosts %v have later entries of the group; it does not "+
 			"serve, because that would lose them; %s", state.advancedHosts[r.id], repeatRecoveryAdvice)
+	case len(state.destructionWitnesses[r.id]) > 0 && !isRecorded:
+		return false, fmt.Errorf("this replica was recovered, but the copies of the catalog on hosts %v show that its group "+
+			"was destroyed, so it does not serve", state.destructionWitnesses[r.id])
 	case state.err != nil:
 		return false, fmt.Errorf("this replica was recovered, and serves once it is certain that the group has not "+
 			"moved: %w; it waits for every host that was not named as lost, so start them, run `termraft hosts declare-lost`, "+

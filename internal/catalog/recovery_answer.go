@@ -17,6 +17,21 @@ func (a *Agent) omitGivenUpGroups(recovered map[wire.GroupID]wire.Position) map[
 	return recovered
 }
 
+// listDestroyedGroups returns the recovered groups of asked that this host's copy of the catalog shows as destroyed. A
+// destruction is permanent, so any copy proves it, also one that is outdated or has not been announced.
+func (a *Agent) listDestroyedGroups(asked *inventoryRequest) (ids []wire.GroupID) {
+	if !a.isCatalogReplicaWorking() {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(asked.Lineages)) {
+		record, lineage := a.server.state.ReadGroup(id), asked.Lineages[id]
+		if record.IsOriginDestroyed(lineage) || record.IsLogOutdated(lineage, asked.Recovered[id].Term) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // findExemptDirectory returns the id of this directory if the fence of asker would take only votes that its recovery does
 // not concern, and zero otherwise. replaced is identity.Recovery.Replaced. A directory without votes takes the fence, which
 // makes those of the other survivors void.

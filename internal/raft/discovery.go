@@ -39,8 +39,9 @@ type discovery struct {
 }
 
 var errSuperseded = errors.New("the catalog lists a different group with this id, which was recovered or created " +
-	"again without this host; this replica may have the only copy of its entries, so save it with " +
-	"backup --allow-stale (BackupOptions.AllowStale) before you delete it to let it rejoin")
+	"again without this host, or this replica's group was destroyed; it may have the only copy of its entries, so run " +
+	"backup --allow-stale (BackupOptions.AllowStale), which saves it unless its group was destroyed, before you delete it " +
+	"(Host.DeleteGroup) to let it rejoin")
 
 var errRestoreConflict = errors.New("another host was restored from a different backup; " +
 	"stop all hosts, and restore each from the same backups")
