@@ -102,6 +102,13 @@ lost with the survivor's disk. [`status --wait healthy` waits for the second vot
 
 Test: `TestRecoveryLosesNoEntryThatOnlyTheLostHostsHad`.
 
+### A recovery of a destroyed group: impossible without a witness
+
+If no survivor has stored the destruction, the survivors' disks are those of a run without it. [A survivor's copy of the catalog suffices](bugs/recovered-destroyed-group-serves.md),
+unless the operator has skipped that host.
+
+Test, in `recover_destroyed_group_test.go`: `TestRecoveryDoesNotReviveAGroupWhoseDestructionNoSurvivorHasStored`.
+
 ## Retired clusters and copies
 
 ### An empty host beside retired hosts that have met their successor: open
