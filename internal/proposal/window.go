@@ -23,7 +23,7 @@ func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPendin
 	hasRoom := func() bool {
 		return p.window.HasRoom() && p.window.GetUsedBytes() < stallLimit || t.mayHaveLostAttempts()
 	}
-	isAtCeiling := false
+	isAtCeiling, isWaitingForMajority := false, false
 	var isHeld [request.PriorityCount]bool // no small proposal may pass a larger one of its priority
 	t.turn.isHeld = false
 	isAllowed := func(call *request.Request) bool {
@@ -31,11 +31,14 @@ func (t *Tracker) filterWithinWindow(dispatch func(pendingProposal) (staysPendin
 		isAllowed := hasHighPriority(call) || !isAtCeiling && (p.window.IsBelowCeiling() || t.mayHaveLostAttempts())
 		isAtCeiling = isAtCeiling || !isAllowed
 		priority, _ := call.GetFlow()
+		if call.Fence != 0 && !t.raft.HasRoomForFencedEntry() {
+			isAllowed, isWaitingForMajority = false, true
+		}
 		isHeld[priority] = isHeld[priority] || !isAllowed || !t.passHostWindow(call, priority)
 		return !isHeld[priority]
 	}
 	p.dispatchWhile(hasRoom, isAllowed, dispatch)
-	p.isBlocked = p.hasPending() && (isAtCeiling || t.turn.isHeld || !hasRoom())
+	p.isBlocked = p.hasPending() && (isAtCeiling || isWaitingForMajority || t.turn.isHeld || !hasRoom())
 }
 
 // refuseLateProposals refuses the proposals of a backlog that could no longer finish before their deadline.

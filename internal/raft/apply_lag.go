@@ -11,8 +11,9 @@ import (
 // therefore refuses the commands that its majority could not apply in time. A minority limits nothing, and nor does a majority
 // that makes no progress, because it would stop the group. See journal/bugs/majority-apply-lag.md.
 
-// drainShare is the part of its majority's rate that a group admits while their backlog is too long.
-const drainShare = 0.5
+// While the backlog of its majority is too long, a group admits these parts of their rate, for unfenced and for fenced
+// entries. Neither kind can use the other's part, and the sum is below 1, so that the backlog shrinks.
+const drainShare, fencedDrainShare = 0.5, 0.25
 
 // applyLag follows the highest index that a majority of the voters has applied.
 type applyLag struct {
@@ -20,6 +21,8 @@ type applyLag struct {
 	// each later fenced entry.
 	sampledAt                                  time.Duration
 	sampledApplied, sampledCommit, sampledLast uint64
+	// fencedCount is the number of those fenced entries.
+	fencedCount uint64
 	// backloggedRate is the majority's entries a second in the last sample, if it was far behind then, and zero otherwise.
 	backloggedRate float64
 
@@ -43,10 +46,23 @@ func (a *applyLag) admitEntry(now, leadTime time.Duration, last uint64) bool {
 	return false
 }
 
+// HasRoomForFencedEntry reports whether a fenced entry may be appended now, or must wait for the state machines of the
+// majority. It waits only from a longer backlog on than that at which CheckHeadroom refuses the others.
+func (r *Replica) HasRoomForFencedEntry() bool {
+	if r.leadership == nil || r.leadership.applyLag.entriesPerSecond == 0 {
+		return true
+	}
+	e, a := r.environment, &r.leadership.applyLag
+	return float64(r.log.last) <= float64(a.maxIndex)+a.entriesPerSecond*fencedLeadTime.ToDuration(e.ElectionTimeout).Seconds() ||
+		float64(a.fencedCount) <= fencedDrainShare*a.entriesPerSecond*(e.Now-a.sampledAt).Seconds()
+}
+
 // RecordFencedEntries notes that the leader has appended entryCount entries without CheckHeadroom. They take nothing from
 // drainShare, or a job could use all of it.
 func (r *Replica) RecordFencedEntries(entryCount int) {
-	r.leadership.applyLag.sampledLast += uint64(entryCount)
+	a := &r.leadership.applyLag
+	a.sampledLast += uint64(entryCount)
+	a.fencedCount += uint64(entryCount)
 }
 
 func (r *Replica) maintainApplyLag() {
@@ -74,7 +90,7 @@ func (r *Replica) maintainApplyLag() {
 		if isBacklogged && !hasProgress || e.Now-a.limitedAt >= stallTimeout {
 			a.entriesPerSecond = 0
 		}
-		a.sampledAt, a.sampledApplied, a.sampledCommit, a.sampledLast = e.Now, applied, r.commit, r.log.last
+		a.sampledAt, a.sampledApplied, a.sampledCommit, a.sampledLast, a.fencedCount = e.Now, applied, r.commit, r.log.last, 0
 	}
 	a.maxIndex = applied + uint64(a.entriesPerSecond*(maxFollowerLag.ToDuration(e.ElectionTimeout)+reportDelay).Seconds())
 }

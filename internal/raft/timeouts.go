@@ -42,6 +42,8 @@ const (
 	headroomRetryDelay = 30 * timing.ET
 	// minApplySample is the least time over which the rate of the majority's state machines is measured.
 	minApplySample = timing.ET / 4
+	// fencedLeadTime is the work by which fenced entries may exceed the limit on the majority's backlog before they wait.
+	fencedLeadTime = timing.ET
 	// minStableDuration is how long a replica must work without interruption before its promotion may make a quorum
 	// harder to reach. See journal/stable-members.md.
 	minStableDuration = 2 * timing.ET

@@ -11,5 +11,5 @@
   the capacity without a backlog would halve it again and again on links whose reports are late.
 - **Cost:** Such a group commits at its majority's rate, and refuses the excess. It leaves the fast path while it is limited. A leadership has 56 more bytes.
 - **What remains:** The limit needs about an ET to begin, so a leader that is five times as fast builds 5 s of backlog, which takes 10 s to drain. A majority whose
-  `Apply` is blocked limits nothing, and fenced calls are [not refused](job-starves-other-calls.md).
+  `Apply` is blocked limits nothing, and fenced calls have [a limit of their own](job-backlog-stalls-failover.md).
 - **Tests:** `TestLeaderDoesNotOutrunTheStateMachinesOfItsMajority` and `TestSlowMinorityAndBlockedMajorityLimitNoCommands`.

@@ -151,3 +151,62 @@ func TestLeaderThatLimitsAFloodRefusesNoForwardedHighCall(t *testing.T) {
 		high.expectCommits(t, "high", 0, 100)
 	})
 }
+
+func TestJobDoesNotOutrunTheStateMachinesOfItsMajority(t *testing.T) {
+	const secondCount, slowApplyDuration = 20, 10 * time.Millisecond
+	const capacity = float64(time.Second / slowApplyDuration)
+	// The loads are multiples of capacity.
+	type loadFactors struct{ job, other float64 }
+	cases := map[string]loadFactors{"job alone": {2, 0}, "job at the capacity": {1, 1.5}, "job at a fifth": {0.2, 3}}
+	runCases(t, options{}, cases, func(t *testing.T, c *fixture, factors loadFactors) {
+		c.setLeader(1)
+		c.delayApplies(slowApplyDuration, 2, 3)
+		l, term := c.newLoad(), c.getTerm(1)
+		other := l.addPeriodicCalls(callStream{factors.other * capacity, 0, termraft.PriorityNormal, 1, 1}, secondCount)
+		jobCount := 0.0
+		for startedAt := time.Now(); time.Since(startedAt) < secondCount*time.Second; jobCount++ {
+			_, err := term.Propose(t.Context(), newPayload(0))
+			requireNoError(t, err)
+			time.Sleep(time.Duration(float64(slowApplyDuration) / factors.job))
+		}
+		l.stop()
+		// Each kind gets its part of the capacity, and together they use all of it.
+		otherCount := float64(other.sumFrom(0).committedCount)
+		expectTrue(t, jobCount >= 0.95*min(factors.job, 0.25)*capacity*secondCount &&
+			otherCount >= 0.9*min(factors.other, 0.5)*capacity*secondCount && jobCount+otherCount >= 0.95*capacity*secondCount,
+			"%.0f fenced and %.0f other calls have committed in %d s, at a capacity of %.0f a second", jobCount, otherCount, secondCount, capacity)
+		backlog := float64(c.countApplied(1) - c.countApplied(2))
+		expectTrue(t, backlog <= 2*capacity, "host 2 is %.0f entries behind, expected at most %.0f", backlog, 2*capacity)
+	})
+}
+
+// The job's calls exceed the capacity by far, so most cannot be appended before their deadline.
+func TestAsynchronousCallsOfAJobThatWaitsForItsMajorityKeepTheirOrder(t *testing.T) {
+	runCluster(t, options{}, func(t *testing.T, c *fixture) {
+		const callCount = 10_000
+		c.setLeader(1)
+		c.delayApplies(applyDuration, 2, 3)
+		for _, host := range c.GetHostIDs() {
+			c.delaySyncs(host, time.Millisecond) // a window with a latency of zero refuses no late call
+		}
+		term, futures := c.getTerm(1), make([]*termraft.Future, callCount)
+		for index := range futures {
+			futures[index] = term.ProposeAsync(newPayload(0))
+			time.Sleep(applyDuration / 4)
+		}
+		var lastIndex uint64
+		refusedCount := 0
+		for _, future := range futures {
+			result, err := future.Wait()
+			if err != nil {
+				expectOutcome(t, result, err, termraft.NotLeader, termraft.ErrOverloaded)
+				refusedCount++
+				continue
+			}
+			expectTrue(t, result.Index > lastIndex, "a call has index %d, and an earlier one has %d", result.Index, lastIndex)
+			lastIndex = result.Index
+		}
+		c.delayApplies(0, 2, 3)
+		expectTrue(t, refusedCount >= callCount/4, "%d of %d calls were refused, expected at least a quarter", refusedCount, callCount)
+	})
+}
