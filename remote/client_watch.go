@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/access"
 	"github.com/lorimer-scheduling/termraft/internal/timing"
 	"github.com/lorimer-scheduling/termraft/internal/watch"
 )
@@ -71,9 +70,10 @@ func (c *Client) WatchEvents(
 }
 
 // isFinalWatchError reports whether err ends a watch. Some errors may be one host's, and count only if no host has accepted it.
+// Refused connections are left to checkReplicasRemain.
 func isFinalWatchError(err error, wasAccepted bool) bool {
 	return isPermanent(err) || errors.Is(err, ErrClientClosed) || !wasAccepted &&
-		(errors.Is(err, ErrGroupNotFound) || errors.Is(err, access.ErrForbidden) || errors.Is(err, termraft.ErrNotWatchable))
+		(errors.Is(err, ErrGroupNotFound) || errors.Is(err, termraft.ErrNotWatchable))
 }
 
 // prepareRetry follows the end of stream, or the failure to open one if that is nil.

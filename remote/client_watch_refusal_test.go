@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
 	"testing"
 	"time"
 
@@ -83,4 +85,31 @@ func TestWatchEndsIfAMajorityBelongsToAnotherClusterAndTheRestIsUnreachable(t *t
 			t.Errorf("the watch has ended with %v, expected the refusal of the other cluster", err)
 		}
 	})
+}
+
+func TestWatchEndsOnlyIfAMajorityRefusesItsConnection(t *testing.T) {
+	for _, firstHost := range testHostIDs {
+		t.Run(fmt.Sprint("host ", firstHost), func(t *testing.T) {
+			runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{}, func(t *testing.T, c *watchCluster) {
+				client, result := c.newClient(ClientConfig{}, 1), make(chan error, 1)
+				go func() { result <- getWatchError(t.Context(), client, testGroup, allKeys) }()
+				c.findWatchedHost()
+				for _, host := range testHostIDs {
+					c.serverStoppers[host]()
+				}
+				c.options.Authorize = func(context.Context, net.Conn) error { return access.ErrForbidden }
+				c.startServer(firstHost)
+				if time.Sleep(2 * time.Minute); len(result) > 0 {
+					t.Fatalf("the refusal of one host has ended the watch with %v", <-result)
+				}
+				c.startServer(firstHost%3 + 1)
+				if time.Sleep(time.Minute); len(result) == 0 {
+					t.Fatal("the watch still waits after the refusal of two hosts")
+				}
+				if err := <-result; !errors.Is(err, access.ErrForbidden) {
+					t.Errorf("the watch has ended with %v, expected ErrForbidden", err)
+				}
+			})
+		})
+	}
 }

@@ -20,4 +20,4 @@ evidence: another cluster may have taken one address during an outage.
 
 **Limit.** A cluster that is restored at other addresses looks like an outage, through which a watch waits, as documented.
 
-**Tests.** `TestWatchEndsIfItsCertificateDoesNotFit`, `TestWatchEndsIfAMajorityBelongsToAnotherClusterAndTheRestIsUnreachable`.
+**Tests.** `TestWatchEndsIfItsCertificateDoesNotFit`, `TestWatchEndsIfAMajorityBelongsToAnotherClusterAndTheRestIsUnreachable`. [One host's refusal](one-refusal-ends-a-watch.md) was a later find.

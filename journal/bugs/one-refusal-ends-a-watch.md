@@ -1,0 +1,15 @@
+# One host's refusal ended a watch during an outage
+
+Found by a model that tested the clients. Release 0.5.0 has it too.
+
+**Symptom.** One host of three refuses a client's connection, and the other two are down for 24 s. The client's watch ends with `access.ErrForbidden`,
+although the manual says that this needs a majority.
+
+**Cause.** An opening that reaches no host fails with the first replica's dial error. An older rule took any `access.ErrForbidden` of an opening
+as final, which bypassed the count of refusals.
+
+**Fix.** That rule is deleted. A refused request is still permanent, and refused connections are counted.
+
+**Cost.** A watch that a minority refuses waits for the other hosts.
+
+**Test.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`.
