@@ -26,7 +26,7 @@ In virtual time, with three hosts, 200 groups and disks of 8 MiB/s.
 | Any commit frees all earlier room | Small entries overtake those of 512 KiB. In some runs a host dispatched seconds of work | Large entries have a queue of their own |
 | Grow only in proportion to the target latency | A burst on syncs of 200 ms needed too many rounds, and was partly refused | The gain leaves out the fixed latency, as a group's does |
 | Take that from the estimate of the syncs | One small write that had waited for the disk raised it above a large entry's latency, and the window grew 64-fold, in 6 of 100 runs | It is at most the latency of a recent commit with under 32 KiB ahead |
-| At most once that latency | A burst that the first write had split needed two syncs for each round, and was partly refused in 22 of 250 runs | At most twice that latency, and no fixed latency for a large entry |
+| At most once that latency | A burst that the first write had split needed two syncs for each round, and was partly refused in 22 of 250 runs | At most twice that latency, and no fixed latency for a large entry, but [a bounded gain](bugs/large-burst-on-slow-syncs.md) |
 | A least window of 384 KiB at any latency | With round trips of 300 ms, a load of 16 MiB/s that began at once lost half of its first second. With syncs of 150 ms, a third stayed refused | The least window grows with the round trip and the sync time |
 | Start the intake limit only above the target latency | A full link raises the round trip, and so the target. The limit came late, and 2 of 16 runs had timeouts | It starts halfway between the base and the target |
 

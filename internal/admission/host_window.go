@@ -13,6 +13,9 @@ const probeIntervalDivisor = 2
 // initialTransferBytes is the window with which the transport starts to send a large entry. It doubles in each round trip.
 const initialTransferBytes = 16 << 10
 
+// maxEstimatedGain bounds the growth of a hostWindow that relies on HostLoad.BaseLatency.
+const maxEstimatedGain = 4
+
 // hostWindow limits the bytes that all groups of a host have dispatched into the links and logs, where no priority applies
 // and no call can be refused any more. The groups' windows cannot, because each admits one proposal of any size. Further
 // proposals wait, so a flood queues on its origin from its first call on. See journal/host-window.md.
@@ -154,6 +157,11 @@ func (h *HostLoad) MeasureCommit(now, electionTimeout, latency time.Duration, po
 	}
 	// Between the target and lateLatency the window keeps its size.
 	gain := max(t.computeGain(latency, 0, false), min(float64(h.commits.lateLatency)/float64(latency+1), 1))
+	if position.isLarge {
+		// Only BaseLatency tells slow syncs from the time for its bytes. If that is too high, the queue stays within an ET.
+		queueingTime := max(latency-h.BaseLatency, 0)
+		gain = max(gain, min(float64(t.delay)/float64(queueingTime+1), float64(electionTimeout)/float64(latency+1), maxEstimatedGain))
+	}
 	w.current.capacityBytes = max(w.current.capacityBytes, int(float64(position.queuedBytes)*min(gain, maxGain)))
 }
 

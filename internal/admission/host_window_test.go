@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -55,6 +56,26 @@ func TestCommitThatWaitsForASecondSyncOpensTheHostWindowUnlessItIsLarge(t *testi
 		h.MeasureCommit(now, time.Second, 2*syncTime, position)
 		if room := h.GetRoom(now, time.Second); isLarge && room > 3*queuedBytes || !isLarge && room != maxGain*queuedBytes {
 			t.Errorf("the room is %d bytes after a commit of %d with isLarge=%t", room, queuedBytes, isLarge)
+		}
+	}
+}
+
+func TestBaseLatencyOpensTheHostWindowForLargeEntriesWithinBounds(t *testing.T) {
+	const now, queuedBytes, millisecond = time.Hour, 4 << 20, time.Millisecond
+	for name, test := range map[string]struct {
+		baseLatency, latency time.Duration
+		expectedGain         float64
+	}{
+		"slow syncs":                  {210 * millisecond, 140 * millisecond, 4},
+		"a queue beside slow syncs":   {210 * millisecond, 335 * millisecond, 1},
+		"a base latency that is high": {time.Second, 500 * millisecond, 2},
+	} {
+		h := HostLoad{BaseLatency: test.baseLatency}
+		position := h.RecordDispatch(queuedBytes, true)
+		h.ReleaseUpTo(position)
+		h.MeasureCommit(now, time.Second, test.latency, position)
+		if gain := float64(h.GetRoom(now, time.Second)) / queuedBytes; math.Abs(gain-test.expectedGain) > 0.01 {
+			t.Errorf("%s: the window has grown by a factor of %.2f, expected %.0f", name, gain, test.expectedGain)
 		}
 	}
 }
