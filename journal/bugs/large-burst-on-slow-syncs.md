@@ -19,4 +19,4 @@
   | The same with 1 MiB and five hosts | 0 | 1, 0 | 379, 590 |
 
 - **Tests:** `TestBaseLatencyOpensTheHostWindowForLargeEntriesWithinBounds`. A test of the whole burst at 70 ms was not kept: it failed in three of six runs
-  without the fix, and in one of about 200 with it, for a reason that was not traced. `TestIdleHostWithVerySlowSyncsAdmitsABurstOfLargeEntries` is expected to fail.
+  without the fix, and in one of 300 with it, for a reason that was not traced. `TestIdleHostWithVerySlowSyncsAdmitsABurstOfLargeEntries` is expected to fail.

@@ -19,9 +19,26 @@
   In the last 6 s none failed at 20 ms, and 90 and 1 at 50 ms, against 0 and 7 without a host's window. The refusals on idle hosts were judged worse, because
   they need no overload. A bulk lane that kept its window between transfers might remove the need for the exemption; that was not tried.
 - **Tests:** `TestIdleHostOnLongLinksAdmitsABurstOfLargeEntries`, `TestLargeEntriesOfDistantGroupsCauseNoRefusalInNearGroups` and
-  `TestSteadyLoadOfLargeEntriesOnLongLinksIsNoOverload`. `TestOnsetOfAFloodOfLargeEntriesOnLongLinksFailsNoHighCall` is expected to fail.
+  `TestSteadyLoadOfLargeEntriesOnLongLinksIsNoOverload`. `TestOnsetOfAFloodOfLargeEntriesOnLongLinksFailsNoHighCall` and its variant
+  `OnShortLinks` are expected to fail.
 
-Two later finds are open, both by a model that tested admission on real processes. No fix was tried.
+## Why the exemption stays
 
-- The onset of a flood of 1 MiB entries fails 11 to 15% of the high-priority calls already at a round trip of 10 ms, and 9.7% at 4 ms with an ET of 400 ms.
-- Idle hosts with syncs of 70 ms refuse 21 and 30 of a burst of 100 entries of 300 kB. e7e3cd94 commits all. By the code, `MeasureCommit` takes those syncs for a queue.
+A model that tested admission on real processes found the unprotected onset already at a round trip of 10 ms, and at 4 ms with an ET of 400 ms. Of the
+high-priority calls in the first 12 s of a flood of 1 MiB entries, 7 to 17% fail in four runs. Without the exemption none does, in two. At e7e3cd94, which has no
+host's window, 3.3 and 4.5% do. So the window with its exemption is worse there than none, for a reason that was not traced. Virtual time shows no such difference.
+
+These are the failed calls in virtual time, in one or two runs each. A burst has entries of 1 MB on idle hosts. A flood has over twice the disks' bandwidth, beside 788 high-priority calls.
+
+| Load and round trip | Exempt from ET/8 (kept) | No exemption | From ET/3 | From ET/3, with the slow start as fixed latency and a gain of up to 3 |
+|---|--:|--:|--:|--:|
+| Burst of 30 on a follower, 10 ms | 0 | 18 | 18 | 0 |
+| Burst of 10 on a follower, 16 ms | 0 | 5 | 0 | 0 |
+| Burst of 30 on the leader, 24 ms | 0 | 25 | 25 | 6 |
+| Burst of 10 on the leader, 50 ms | 0 | 6 | 0 | 0 |
+| Flood of 1 MiB, 10 ms | 22 | 0 | 0 | 0 |
+| Flood of 512 KiB, 20 ms | 356 | 0 | 208, 210 | 206, 274 |
+| Flood of 512 KiB, 50 ms | 502 | 0 | 442, 530 | 413, 545 |
+
+The bug that the exemption fixed is the worse one. It needs no overload, refuses half or more of an ordinary burst, lasts for as long as a steady load does, and
+spreads to other groups. This one needs an overload, and ends within seconds on short links. A higher threshold only moves the boundary, and brings refusals on idle hosts back.

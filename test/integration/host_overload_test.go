@@ -493,3 +493,36 @@ func TestOnsetOfAFloodOfLargeEntriesOnLongLinksFailsNoHighCall(t *testing.T) {
 		})
 	})
 }
+
+// See journal/bugs/large-entries-on-long-links.md. These entries are just large enough to stay outside the window of a follower.
+func TestOnsetOfAFloodOfLargeEntriesOnShortLinksFailsNoHighCall(t *testing.T) {
+	const groupCount, secondCount, size = 100, 4, 1 << 20
+	configure := func(config *termraft.Config) {
+		limitDiskBandwidth(config)
+		addDelay(5 * time.Millisecond)(config)
+	}
+	knownissue.ExpectFailure(t, "the high calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: groupCount, configure: configure}, func(t *testing.T, c *fixture) {
+			c.waitForAllLeaders()
+			l := c.newLoad()
+			high := l.addStream(callStream{50, 128, termraft.PriorityHigh, 1, groupCount}, secondCount)
+			l.addStream(callStream{4 * floodCapacity / size, size, termraft.PriorityNormal, 1, groupCount}, secondCount)
+			l.stop()
+			high.expectCommits(t, "high", 0, 99)
+		})
+	})
+}
+
+// See journal/bugs/large-burst-on-slow-syncs.md. The disks write the burst's 30 MB in 30 ms.
+func TestIdleHostWithVerySlowSyncsAdmitsABurstOfLargeEntries(t *testing.T) {
+	configure := func(config *termraft.Config) {
+		config.FS = diskfault.MountVolume(config.FS, volume.NewVirtual(volume.Config{SyncDuration: 150 * time.Millisecond, BytesPerSecond: 1e9}))
+	}
+	knownissue.ExpectFailure(t, "the burst's calls of each second", func(t *testing.T) {
+		runCluster(t, options{groupCount: 100, configure: configure}, func(t *testing.T, c *fixture) {
+			c.leadGroupsFrom(1)
+			time.Sleep(2 * electionTimeout)
+			c.proposeBurst(1, 300_000).expectCommits(t, "burst's", 0, 100)
+		})
+	})
+}
