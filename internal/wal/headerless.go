@@ -11,6 +11,10 @@ import (
 // A record can be verified without its frame's header, and each body's checksum continues that of the previous one. So the
 // records between two valid headers are complete if they lead from the checksum of the first to the one that the second expects.
 
+// maxBytewiseSearchBytes is the distance from the last valid record within which the next is sought at every offset, each of which
+// may cost the checksum of a segment. Only empty frames make the distance longer, and the frame after them starts a block.
+const maxBytewiseSearchBytes = 2 * (defaultBlockBytes + frameHeaderBytes)
+
 // bodySearch collects the records of consecutive frames whose headers are invalid.
 type bodySearch struct {
 	checksum, expectedChecksum uint32
@@ -70,14 +74,20 @@ func (s *bodySearch) skipRewrite(scanner *frameScanner, segmentNumber uint64) (i
 // addRecords adds the valid records of a segment from the frame at frameOffset on, and reports whether file has any.
 func (s *bodySearch) addRecords(file *segmentFile, frameOffset int64, segmentNumber uint64) (hasRecord bool) {
 	var scanner frameScanner
-	scanner.selectFile(file)
+	if scanner.selectFile(file); frameOffset == 0 && scanner.startsWithOtherSegment(segmentNumber) {
+		return false
+	}
 	scanner.offset = frameOffset + frameHeaderBytes
 	hasRewrite := s.skipsRewrites && frameOffset == 0 && s.checksum != s.expectedChecksum && s.skipRewrite(&scanner, segmentNumber)
 	var recordEnd int64
 	for skippedBytes := int64(0); skippedBytes < s.maxSkippedBytes && scanner.offset < file.size && s.checksum != s.expectedChecksum; {
 		record := scanner.peekRecord()
 		if !isRecordValid(record, segmentNumber) {
-			scanner.offset, skippedBytes = scanner.offset+1, skippedBytes+1
+			nextOffset := scanner.offset + 1
+			if scanner.offset >= max(frameOffset, recordEnd)+maxBytewiseSearchBytes {
+				nextOffset = roundUp(nextOffset-frameHeaderBytes, defaultBlockBytes) + frameHeaderBytes
+			}
+			scanner.offset, skippedBytes = nextOffset, skippedBytes+nextOffset-scanner.offset
 			continue
 		}
 		if scanner.offset != recordEnd {
@@ -91,6 +101,13 @@ func (s *bodySearch) addRecords(file *segmentFile, frameOffset int64, segmentNum
 		recordEnd, s.lastBody = scanner.offset, last.body
 	}
 	return hasRewrite || recordEnd > 0
+}
+
+// startsWithOtherSegment reports whether the header at offset zero, where s must be, is valid and lacks segmentNumber.
+func (s *frameScanner) startsWithOtherSegment(segmentNumber uint64) bool {
+	data, _ := s.peekBytes(frameHeaderBytes) // nil, which is invalid, after a read error
+	header, isValid := decodeFrameHeader(data, s.file.number, 0)
+	return isValid && header.segmentNumber != segmentNumber
 }
 
 // peekRecord is cutRecord at s.offset. It returns nil after a read error.

@@ -8,6 +8,7 @@ import (
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
+	"github.com/lorimer-scheduling/termraft/vfs"
 )
 
 // addInitialSnapshot begins a group with a snapshot at index 1 whose voters are the hosts from 1 to voterCount.
@@ -261,10 +262,7 @@ func TestSoleVoterKeepsItsEntriesAfterDamageBeforeItsLastRecovery(t *testing.T) 
 // See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
 func TestSoleVoterKeepsAStagedEntryWithADamagedHeader(t *testing.T) {
 	knownissue.ExpectFailure(t, "LastIndex is 2, expected LossDamaged and 4", func(t *testing.T) {
-		f := &salvageFixture{t: t, random: newRandom(1), memory: newTestMemory(), replica: 1}
-		options := newTestOptions(f.memory, f.random)
-		options.SegmentBytes, options.BlockBytes = minSegmentBytes, defaultBlockBytes
-		f.log, _ = openTestLog(t, options)
+		f := newBlockAlignedFixture(t)
 		f.writeMembership()
 		data := make([]byte, 2*defaultBlockBytes)
 		f.batch.StageData(data, 0, defaultBlockBytes)
@@ -360,4 +358,66 @@ func TestDamagedFrameLeavesSoleVotersOnlyEntriesOfOneHistory(t *testing.T) {
 			}
 		}
 	})
+}
+
+// readCountingFS adds the size of each read to readBytes.
+type readCountingFS struct {
+	vfs.FS
+	readBytes *int64
+}
+
+type readCountingFile struct {
+	vfs.File
+	readBytes *int64
+}
+
+func (f readCountingFS) OpenReadOnly(path string) (vfs.File, error) {
+	file, err := f.FS.OpenReadOnly(path)
+	return readCountingFile{file, f.readBytes}, err
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	*f.readBytes += int64(len(buffer))
+	return f.File.ReadAt(buffer, offset)
+}
+
+// newBlockAlignedFixture returns a fixture whose log has the block size of a real host.
+func newBlockAlignedFixture(t *testing.T) *salvageFixture {
+	f := &salvageFixture{t: t, random: newRandom(1), memory: newTestMemory(), replica: 1}
+	options := newTestOptions(f.memory, f.random)
+	options.SegmentBytes, options.BlockBytes = minSegmentBytes, defaultBlockBytes
+	f.log, _ = openTestLog(t, options)
+	return f
+}
+
+// See journal/bugs/start-hangs-after-wide-damage.md.
+func TestRecoveryWithoutTheNewestSegmentsReadsTheLogOnlyAFewTimes(t *testing.T) {
+	const segmentCount, removedCount, maxReadFactor = 32, 16, 10
+	f := newBlockAlignedFixture(t)
+	for f.writeMembership(); len(f.log.index.segments) < segmentCount; {
+		f.writeCommand()
+	}
+	require.NoError(t, f.log.Close())
+	for _, removed := range f.log.index.segments[segmentCount-removedCount:] {
+		require.NoError(t, f.memory.Remove(removed.file.handle.path))
+	}
+	var readBytes int64
+	description, err := Inspect(readCountingFS{f.memory, &readBytes}, testDirectory)
+	require.NoError(t, err)
+	if limit := maxReadFactor * description.DiskBytes; description.Host.Loss != wire.LossDamaged || readBytes > limit {
+		t.Fatalf("Loss is %d after reading %d bytes, expected LossDamaged and at most %d", description.Host.Loss, readBytes, limit)
+	}
+}
+
+func TestSoleVoterKeepsAnEntryAfterEmptyFramesWithDamagedHeaders(t *testing.T) {
+	f := newBlockAlignedFixture(t)
+	f.writeMembership()
+	for range 5 {
+		f.writeBatch()
+		f.damageLastHeader()
+	}
+	f.writeCommand()
+	f.damageLastHeader()
+	f.writeCommand()
+	f.requireCommandsFrom(2)
 }
