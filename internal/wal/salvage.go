@@ -3,6 +3,7 @@ package wal
 import (
 	"cmp"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/lorimer-scheduling/termraft/internal/wire"
@@ -48,6 +49,10 @@ func (r *recovery) salvageSoleVoters() error {
 		return err
 	}
 	r.index.segments = s.index.segments // applyDamagedFrame may have added some
+	// Usually only one frame has the host state. Without it, the host would count as new.
+	if reflect.ValueOf(r.index.hostState).IsZero() {
+		r.index.hostState = s.index.hostState
+	}
 	for _, group := range s.index.groupList {
 		joined, current := group.resolveHistory(), r.groups[group.id].stored
 		isValid := joined.intact && !s.isRewritten[group.id] && isUntruncatedAt(&joined.stored, s.endsAtGaps[group.id])
@@ -65,13 +70,19 @@ func (r *recovery) replayAcrossGaps(s *salvage) (err error) {
 	s.index.segments = slices.Clone(r.index.segments)
 	invalidFiles := slices.DeleteFunc(slices.Clone(r.files), func(file *segmentFile) bool { return file.filledBytes > 0 })
 	for position := start; position < len(r.segments) && err == nil; position++ {
+		// The search for later frames cannot start at a copy, which lacks its original's offset. So it includes the originals.
+		if r.segments[position].file == r.copyFile && !isFirst && r.getDurableWrite().frameNumber > r.lastFrame.number {
+			if isComplete, err := r.applyHeaderlessLastFrames(s, &previous); isComplete || err != nil {
+				return err
+			}
+		}
 		err = r.visitFrames(position, func(next frame) error {
 			switch {
 			case next.number <= previous.number:
 				return nil
 			case next.number > previous.number+1:
 				files := slices.Concat([]*segmentFile{r.segments[position].file, r.segments[max(position-1, 0)].file}, invalidFiles)
-				if err := s.applyDamagedFrames(files, &previous, next.frameHeader, isFirst); err != nil {
+				if err := s.applyDamagedFrames(files, &previous, damagedFrame{next, r.segments[position].file}, isFirst); err != nil {
 					return err
 				}
 			case !isFirst && !previous.matchesPredecessorOf(&next.frameHeader):
@@ -100,7 +111,7 @@ func (f *frame) matchesPredecessorOf(next *frameHeader) bool {
 
 // applyDamagedFrames applies what is readable of the frames between previous and next. Each header identifies its predecessor,
 // so only the first of them may lack a valid one, unless all records of those without one are intact.
-func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next frameHeader, isFirst bool) error {
+func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next damagedFrame, isFirst bool) error {
 	var chain []damagedFrame
 	for next.number > previous.number+1 {
 		damaged := findDamagedFrame(files, next.logID, func(header frameHeader) bool {
@@ -109,19 +120,21 @@ func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next
 		if damaged.file == nil {
 			break
 		}
-		chain, next = append(chain, damaged), damaged.frameHeader
+		chain, next = append(chain, damaged), damaged
 	}
 	hiddenCount := next.number - previous.number - 1
 	var bodies []damagedFrame
 	var hasAllRecords bool
 	if hiddenCount > 0 && !isFirst {
-		bodies, hasAllRecords = findHeaderlessBodies(files, &previous.frameHeader, &next)
+		bodies, hasAllRecords = findHeaderlessBodies(files, &previous.frameHeader, &next.frameHeader)
+	} else if hiddenCount == 1 {
+		bodies = next.readPredecessor()
 	}
 	switch {
 	case hasAllRecords:
 	case hiddenCount == 1:
 		s.recordGap(true)
-	case hiddenCount > 1 || !isFirst && !previous.matchesPredecessorOf(&next):
+	case hiddenCount > 1 || !isFirst && !previous.matchesPredecessorOf(&next.frameHeader):
 		return errWideGap
 	}
 	slices.Reverse(chain)
@@ -150,18 +163,16 @@ func (s *salvage) applyDamagedFrame(damaged *damagedFrame) error {
 // applyDamagedLastFrames applies what is readable of the frames after lastValid, up to the write that the seal or the progress
 // marker names. Any other may be torn or superseded.
 func (r *recovery) applyDamagedLastFrames(s *salvage, lastValid *frame) error {
-	durable, err := r.readSealedFrame()
-	if marker := r.listing.getOldestMarker(); marker.frameNumber >= durable.frameNumber {
-		durable = marker
-	}
-	if err != nil || durable.frameNumber <= lastValid.number {
-		return err
+	durable := r.getDurableWrite()
+	if durable.frameNumber <= lastValid.number {
+		return nil
 	}
 	last := findDamagedFrame(r.files, lastValid.logID, func(header frameHeader) bool { return header.getMarker() == durable })
 	if last.file == nil {
-		return r.applyHeaderlessLastFrames(s, lastValid, durable)
+		_, err := r.applyHeaderlessLastFrames(s, lastValid)
+		return err
 	}
-	if err = s.applyDamagedFrames(r.files, lastValid, last.frameHeader, false); errors.Is(err, errWideGap) {
+	if err := s.applyDamagedFrames(r.files, lastValid, last, false); errors.Is(err, errWideGap) {
 		return nil // the entries up to lastValid stand
 	} else if err != nil {
 		return err
@@ -169,25 +180,45 @@ func (r *recovery) applyDamagedLastFrames(s *salvage, lastValid *frame) error {
 	return s.applyDamagedFrame(&last)
 }
 
-// applyHeaderlessLastFrames applies the frames after lastValid up to durable, if the seal shows that all their records are intact.
-func (r *recovery) applyHeaderlessLastFrames(s *salvage, lastValid *frame, durable progressMarker) error {
+// getDurableWrite returns the progress marker, or the seal if that names a later frame.
+func (r *recovery) getDurableWrite() progressMarker {
+	if marker := r.listing.getOldestMarker(); marker.frameNumber >= r.storedSeal.frameNumber {
+		return marker
+	}
+	return r.storedSeal
+}
+
+// applyHeaderlessLastFrames applies the frames after lastValid up to getDurableWrite, if the seal shows that all their records are intact.
+func (r *recovery) applyHeaderlessLastFrames(s *salvage, lastValid *frame) (isComplete bool, err error) {
+	durable := r.getDurableWrite()
 	if durable != r.storedSeal {
-		return nil
+		return false, nil
 	}
 	successor := frameHeader{number: durable.frameNumber + 1, segmentNumber: durable.segmentNumber, precedingChecksum: r.sealedBodyChecksum}
-	bodies, _ := findHeaderlessBodies(r.files, &lastValid.frameHeader, &successor)
-	for i := range bodies {
-		if err := s.applyDamagedFrame(&bodies[i]); err != nil {
-			return err
-		}
+	bodies, isComplete := findHeaderlessBodies(r.files, &lastValid.frameHeader, &successor)
+	for i := 0; i < len(bodies) && err == nil; i++ {
+		err = s.applyDamagedFrame(&bodies[i])
 	}
-	return nil
+	return isComplete, err
 }
 
 // damagedFrame has a valid header, and a body that is not verified.
 type damagedFrame struct {
 	frame
 	file *segmentFile
+}
+
+// readPredecessor returns the bytes between the first header of f's segment and f, as the body of the only frame before f, or nil.
+// The padding is no record, so it counts as a gap: no checksum shows that the records are complete.
+func (f *damagedFrame) readPredecessor() []damagedFrame {
+	if f.offset <= frameHeaderBytes {
+		return nil
+	}
+	body := make([]byte, f.offset-frameHeaderBytes)
+	if count, _ := f.file.readAt(body, frameHeaderBytes); count < len(body) {
+		return nil
+	}
+	return []damagedFrame{{frame{frameHeader: frameHeader{segmentNumber: f.segmentNumber}, body: body}, f.file}}
 }
 
 // findDamagedFrame returns the first frame in files whose header is valid and satisfies isMatch, or the zero value.

@@ -196,21 +196,79 @@ func TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterAdopt(t *testing.T) {
 	require.NoError(t, checkEntry(log, 1, f.lastIndex))
 }
 
-// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
 func TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterARestoredFrame(t *testing.T) {
-	knownissue.ExpectFailure(t, "LastIndex is 2, expected 3", func(t *testing.T) {
+	for commandCount := range 20 { // some of the damaged frames start a segment
 		f := newSalvageFixture(t)
 		f.writeMembership()
-		f.writeCommand()
+		for range commandCount + 1 {
+			f.writeCommand()
+		}
 		f.damageLastHeader()
 		f.writeUncopiedCommand()
 		f.damageLastHeader()
 		f.memory.CloseAll()
-		_, host := openTestLog(t, newTestOptions(f.memory, f.random))
+		log, host := openTestLog(t, newTestOptions(f.memory, f.random))
 		if lastIndex := host.Groups[0].LastIndex; lastIndex != f.lastIndex {
 			t.Fatalf("LastIndex is %d, expected %d", lastIndex, f.lastIndex)
 		}
+		require.NoError(t, checkEntry(log, 1, f.lastIndex-1), checkEntry(log, 1, f.lastIndex))
+	}
+}
+
+// damageOldestHeader lets the first segment retire, and damages the header of the frame that starts the second. That holds a command.
+func (f *salvageFixture) damageOldestHeader(isOnlyFrame bool) {
+	f.writeMembership()
+	for f.log.index.getNewestOrdinal() == 0 {
+		f.writeCommand()
+	}
+	oldest, position := locateLastFrame(f.log), wire.Position{Index: f.lastIndex - 1, Term: 1}
+	f.batch.PutHardState(1, wire.HardState{Replica: f.replica, Term: 1})
+	f.batch.PutSnapshot(1, wire.Snapshot{Position: position, Membership: f.membership}, nil, false)
+	f.batch.Compact(1, position)
+	for isOnlyFrame && int64(f.batch.Len()) < f.log.segmentBytes {
+		f.batch.AppendEntries(2, []wire.Entry{buildEntry(2, 1)}, 0)
+	}
+	f.writeCommand()
+	for busyIndex := uint64(1); f.log.index.firstOrdinal == 0; busyIndex++ {
+		runMaintenance(f.t, f.log)
+		require.NoError(f.t, writeBusyEntry(f.log, busyIndex))
+	}
+	require.NoError(f.t, f.memory.FlipBit(oldest.path, oldest.start*8))
+}
+
+func TestSoleVoterKeepsTheEntriesOfTheOldestFrameWithADamagedHeader(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.damageOldestHeader(false)
+	f.requireCommandsFrom(f.log.index.groups[1].base.Index + 1)
+}
+
+// See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
+func TestSoleVoterKeepsTheEntriesOfAnOldestSegmentWithoutAValidHeader(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected LossDamaged and", func(t *testing.T) {
+		f := newSalvageFixture(t)
+		f.damageOldestHeader(true)
+		f.requireCommandsFrom(f.log.index.groups[1].base.Index + 1)
 	})
+}
+
+func TestHostStateOfAnInvalidFrameIsKept(t *testing.T) {
+	for _, isHeaderDamaged := range []bool{false, true} {
+		f := newSalvageFixture(t)
+		f.writeMembership()
+		f.batch.PutHostState(wire.HostState{Incarnation: 7})
+		if isHeaderDamaged {
+			f.writeCommand()
+			f.damageLastHeader()
+		} else {
+			f.writeCommandAfterDamage()
+		}
+		f.writeCommand()
+		for range 2 {
+			if host := f.restartLog(); host.Loss != wire.LossDamaged || host.State.Incarnation != 7 {
+				t.Fatalf("Loss is %d and Incarnation is %d, expected LossDamaged and 7", host.Loss, host.State.Incarnation)
+			}
+		}
+	}
 }
 
 func TestDeletionInAFrameWithADamagedHeaderTakesEffect(t *testing.T) {

@@ -24,21 +24,22 @@ the first header's checksum to the one that the second expects. That proves that
 **Tests.** `TestSoleVoterKeepsItsEntriesAfterTwoDamagedHeadersOfAnotherGroup`, `TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeaders`, `TestDeletionInAFrameWithADamagedHeaderTakesEffect`.
 Several tests hid a frame by flipping a bit of its header, which no longer hides it. They now damage its records too, and assert the same.
 
-A model that tested that fix on real processes found three more cases. None costs anything without damage, except 4 bytes in each seal.
+A model that tested that fix on real processes found five more cases. None costs anything without damage, except 4 bytes in each seal.
 
 | Case | Cause | Fix | Test |
 |---|---|---|---|
 | The first three headers after a start: 20 of 101 commands remained | The chain began after the superseded original, and then added the rewrite's records again | A second search lets a segment that begins with the records of the previous frame supersede that | `TestSoleVoterKeepsTheEntriesOfFramesWithDamagedHeadersAroundAStart` |
 | The header of a last frame without a copy | No later header held its checksum | The seal now holds it, after the bytes that earlier releases read | `TestSoleVoterKeepsTheEntriesOfLastFramesWithDamagedHeaders` |
 | The same, after `adopt` | `adopt` removed the seal | It stores the seal again, under the new seed | `TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterAdopt` |
+| The last two headers, if only the first of those frames has a copy | The search needs the offset of the previous frame, which its copy lacks | It starts before the copies, and includes their originals | `TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterARestoredFrame` |
+| The header of the oldest needed frame: 45 of 141 commands remained | No preceding checksum exists, so nothing was searched | The bytes before the next frame of its segment count as its body, and their end as a gap | `TestSoleVoterKeepsTheEntriesOfTheOldestFrameWithADamagedHeader` |
+
+The search also made [a start take minutes](start-hangs-after-wide-damage.md).
 
 ## Open
 
-If the last two headers are damaged and only the first of those frames has a copy, the last entry is lost: `TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterARestoredFrame`.
-The predecessor is taken from its copy, so `findHeaderlessBodies` finds no header for it in the segments. Not tried: start the search at the last frame that was read from a segment.
-
-A damaged header of the oldest needed frame hides its records, since no preceding checksum exists, and its entry becomes a hole: 45 of 141 commands remained. It has no test.
-Not tried: apply the valid records from offset 0 of that segment, and still record a gap. A model that tested the log found both cases.
+A damaged header still hides the oldest needed frame if that is alone in its segment: `TestSoleVoterKeepsTheEntriesOfAnOldestSegmentWithoutAValidHeader`. No valid header names its file,
+and without a preceding checksum its records cannot be told from those of a failed write.
 
 A damaged header still hides a staged frame: `TestSoleVoterKeepsAStagedEntryWithADamagedHeader`. The search skips only one block for each frame, and the gap before a staged one is longer.
 Without that bound, it would compute a checksum of up to a segment at many offsets of every file.
