@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/catalog/catalogstate"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 )
 
@@ -48,4 +49,28 @@ func TestInitWaitsForAnInitialVoterWithAnOlderProtocolVersion(t *testing.T) {
 			t.Errorf("with rules %d on host 2, isRequestingOffers is %t and the reason is %q", rules, i.isRequestingOffers, i.status.Reason)
 		}
 	}
+}
+
+// See journal/bugs/old-host-joins-new-cluster.md.
+func TestInitWaitsForAnOlderHostThatIsNoInitialVoter(t *testing.T) {
+	knownissue.ExpectFailure(t, "isRequestingOffers is true", func(t *testing.T) {
+		const olderHost = 6
+		agent := newFillFixture(t, olderHost).agents[1]
+		agent.host.Incarnation, agent.server.summary.EmptyID = 0, 1
+		agent.initialization.requestedUntil = agent.now + time.Second
+		agent.advanceInitialization()
+		voters := agent.registry.ListInitialVoters()
+		for _, voter := range voters[1:] {
+			agent.recordContact(voter, 0, &message{SurveyAnswer: &surveyAnswer{
+				ID: agent.surveys.lastID, InitialVoters: voters, EmptyID: wire.ReplicaID(voter), Rules: catalogstate.CurrentRules,
+			}})
+		}
+		agent.recordContact(olderHost, 0, &message{SurveyAnswer: &surveyAnswer{
+			ID: agent.surveys.lastID, InitialVoters: voters, Rules: catalogstate.Protocol6Rules,
+		}})
+		agent.advanceInitialization()
+		if i := &agent.initialization; !strings.Contains(i.status.Reason, "host 6 runs an older release") {
+			t.Errorf("isRequestingOffers is %t and the reason is %q, expected one that names host 6", i.isRequestingOffers, i.status.Reason)
+		}
+	})
 }

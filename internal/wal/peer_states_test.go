@@ -1,12 +1,14 @@
 package wal
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/internal/wire"
 	"github.com/lorimer-scheduling/termraft/vfs"
@@ -226,9 +228,9 @@ func TestPeerFileFromBeforeARestoreIsVoid(t *testing.T) {
 	requireWatermark(t, memory, wire.LossNone, 0)
 }
 
-// After a failed sync the file stays readable, but never becomes durable.
-func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart(t *testing.T) {
-	memory := newTestMemory()
+// failPeerFileSync stores the watermark 1, and ends the process after a failed sync of the watermark 2. That file stays
+// readable, but never becomes durable.
+func failPeerFileSync(t *testing.T, memory *vfs.Memory) {
 	isFailing := false
 	log := openScarceLog(t, vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
 		if !isFailing || operation != vfs.OperationWrite {
@@ -246,6 +248,11 @@ func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart(t *testing.T) {
 		t.Fatal("Write returned nil after a failed sync")
 	}
 	memory.CloseAll()
+}
+
+func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart(t *testing.T) {
+	memory := newTestMemory()
+	failPeerFileSync(t, memory)
 	if _, host := openTestLog(t, newTestOptions(memory, newRandom(2))); len(host.Peers) != 1 || host.Peers[0].Watermark.Sequence != 2 {
 		t.Fatalf("the peers are %+v, expected one with sequence 2", host.Peers)
 	}
@@ -267,4 +274,51 @@ func TestLogOpensWithoutSpaceForANewPeerFile(t *testing.T) {
 		t.Fatalf("the peers are %+v, expected one", host.Peers)
 	}
 	requireWatermark(t, memory, wire.LossNone, 1)
+}
+
+// See journal/bugs/watermarks-drain-the-reserve.md.
+func TestPeerFileWhoseSyncHasFailedIsDurableAfterARestartWithoutSpace(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 2, expected 0", func(t *testing.T) {
+		memory, tornPath := newTestMemory(), ""
+		failPeerFileSync(t, memory)
+		log, _ := openTestLog(t, newTestOptions(vfs.WithFaults(memory, func(operation vfs.Operation, path string) error {
+			switch name := filepath.Base(path); {
+			case operation != vfs.OperationWrite:
+			case name == temporaryPeerFileName:
+				return syscall.ENOSPC
+			case tornPath != "":
+				return syscall.EIO
+			case slices.Contains(peerFileNames[:], name):
+				tornPath = path
+				return syscall.EIO
+			}
+			return nil
+		}), newRandom(2)))
+		log.PlanReclamation(Volume{IsScarce: true})
+		if writeWatermark(log, 2, 3) == nil {
+			t.Fatal("Write returned nil during a power loss")
+		}
+		cached := readFiles(t, memory, testDirectory)
+		memory.Crash(nil)
+		durable := readFiles(t, memory, testDirectory)
+		for _, name := range peerFileNames { // a write that is not durable may be torn
+			if path := filepath.Join(testDirectory, name); path == tornPath || !bytes.Equal(durable[path], cached[path]) {
+				require.NoError(t, memory.FlipBit(path, 0))
+			}
+		}
+		requireWatermark(t, memory, wire.LossNone, 2)
+	})
+}
+
+// See journal/bugs/watermarks-drain-the-reserve.md.
+func TestDeletionOfBothPeerFilesIsReported(t *testing.T) {
+	knownissue.ExpectFailure(t, "Loss is 0, expected 2", func(t *testing.T) {
+		memory := newTestMemory()
+		log := openScarceLog(t, memory, true)
+		require.NoError(t, writeWatermark(log, 2, 1), log.Close())
+		for _, name := range peerFileNames {
+			require.NoError(t, memory.Remove(filepath.Join(testDirectory, name)))
+		}
+		recoverWatermarks(t, memory, wire.LossDamaged)
+	})
 }

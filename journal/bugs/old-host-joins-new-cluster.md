@@ -14,7 +14,8 @@ Found by a model that tested upgrades. Two hosts of this release and one of 0.5.
 **Cost.** One read of the minimum in each tick of the transport.
 
 **What remains.** An old host that is no initial voter, and is connected during `InitCluster`, gets frames for one more tick. In a run it took the incarnation and
-stored the minimum, failed every later handshake, and worked once it was upgraded. A member whose replica lags behind the finalization still proposes its registration.
+stored the minimum, failed every later handshake, and worked once it was upgraded. `InitCluster` does not wait for it: `TestInitWaitsForAnOlderHostThatIsNoInitialVoter` is expected to fail.
+A member whose replica lags behind the finalization still proposes its registration.
 
 **Tests.** `TestInitWaitsForAnInitialVoterWithAnOlderProtocolVersion`, `TestRaisedMinimumVersionClosesOnlyOlderConnections`,
 `TestMemberRefusesARegistrationBelowTheMinimumProtocolVersion`.

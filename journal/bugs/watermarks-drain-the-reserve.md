@@ -10,11 +10,13 @@
 - **Fix:** While space is scarce, the log stores a batch of only peer states [in place](../../docs/internals/disk-format.md#peer-state-files), in two files. The loop and the peer table are unchanged.
   A file names the frame that it continues, and the next frame includes its records. So the log alone orders watermarks and fences, and no offline command knows the files.
 - **A bug of the first version,** found by a model that tested it: it wrote the files in turn, and ignored invalid ones. One flipped bit then silently lost the latest watermark, and a
-  peer's rollback lost committed commands. Each write now goes to both files, and two invalid files are reported as damage. The deletion of both is still not detected.
+  peer's rollback lost committed commands. Each write now goes to both files, and two invalid files are reported as damage. The deletion of both is still not detected
+  (`TestDeletionOfBothPeerFilesIsReported`). A flag in the metadata was rejected on paper: a start removes outdated files, and would need a new block to clear it first.
 - **A bug of the second version,** found by another model: a start only synced the file that it had applied, which writes nothing after a failed sync. A power loss in the next write
   of the other file then left both invalid, and the host lost its vote. A start now replaces that file, with one more block for a moment. `TestPeerFileWhoseSyncHasFailedIsDurableAfterARestart` shows it.
   A third model found that a full host with a depleted reserve then no longer started. Without that block, a start only syncs the file, so the bug remains for such a host
-  (`TestLogOpensWithoutSpaceForANewPeerFile`). A rewrite in place was rejected on paper: a start cannot tell which of two equal files is durable.
+  (`TestLogOpensWithoutSpaceForANewPeerFile`, and the expected failure `TestPeerFileWhoseSyncHasFailedIsDurableAfterARestartWithoutSpace`).
+  A rewrite in place was rejected on paper: a start cannot tell which of two equal files is durable.
 - **Cost:** Two files of 4 KiB for up to about 100 peers, taken once. Such a write takes two consecutive syncs, first seals the last frame, and the frame after it overlaps no other. A host with enough space does no more I/O.
 - **Remaining:** Release 0.5.0 would ignore the files, and so forget what the host has witnessed. They are therefore used only once the upgrade is finalized, and until then the reserve still drains.
   So it does under a quota, which is not measured.
