@@ -77,7 +77,8 @@ The flood's margins were wide in 12 runs, and hid its rare failure. That came on
 threads all passed. Its cause, the wrong estimate, showed in half of the runs, so that count proves the fix better than the passes do.
 
 In seed 18762 a write had stored its frame, but not its seal. The simulator then erased the frame before it as an unsealed tail, which is damage within the log.
-The host reported that, and so gave up its replica ids. The audits accept that outcome, but the check of a real start did not, and now does. The start had kept
+The host reported that, and so gave up its replica ids. The audits accepted that outcome, but the check of a real start did not. Both now accept it only if a failed or
+unfinished write has followed the erased frames. The start had kept
 9 of 19 entries, probably because the last frame had relocated those, and recovery prefers what follows the damage. The peers refilled the others.
 
 ## After the third round of fixes

@@ -15,14 +15,16 @@ type unsealedTail struct {
 	frames []frameLocation
 	// The current write has synced a segment file, and a frame's copy or the seal file.
 	hasFrame, hasSecondRecord bool
-	// isErased says that loseUnsealedTail has erased frames, and that no start has succeeded since.
-	isErased bool
+	// hasHole says that loseUnsealedTail has erased frames for which precedeAnotherFrame held, and that no start has succeeded since.
+	hasHole bool
 }
 
 type frameLocation struct {
 	path       string
 	start, end int64
 	durableAt  time.Duration
+	// precedesFailedWrite says that a later write has failed, and may have stored its frame.
+	precedesFailedWrite bool
 }
 
 func (t *unsealedTail) observeOperation(operation vfs.Operation, filePath string) {
@@ -48,6 +50,19 @@ func (p *process) recordFrame() (isSealed bool) {
 	return false
 }
 
+func (t *unsealedTail) recordFailedWrite() {
+	for i := range t.frames {
+		t.frames[i].precedesFailedWrite = true
+	}
+}
+
+// precedeAnotherFrame reports whether a failed or unfinished write may have left a frame after frames, which end the tail of h.
+// Their loss is then damage within the log, after which the host gives up its replica ids and need keep no promise.
+func (h *host) precedeAnotherFrame(frames []frameLocation) bool {
+	hasUnfinishedWrite := h.process != nil && slices.ContainsFunc(h.process.writer.queue, func(write *queuedWrite) bool { return write.hasRun })
+	return len(frames) > 0 && (frames[0].precedesFailedWrite || hasUnfinishedWrite)
+}
+
 // eraseFrames overwrites frames with zeros. The host may have deleted a file since, which holds nothing then.
 func eraseFrames(memory *vfs.Memory, frames []frameLocation) (err error) {
 	memory.SetCapacity(0)
@@ -69,6 +84,7 @@ func eraseFrames(memory *vfs.Memory, frames []frameLocation) (err error) {
 // loseUnsealedTail cuts the power of h, whose disk then lacks its unsealed frames from the one at firstIndex on.
 func (h *host) loseUnsealedTail(firstIndex int) {
 	w, frames := h.world, h.disk.tail.frames[firstIndex:]
+	h.disk.tail.hasHole = h.precedeAnotherFrame(frames)
 	h.disk.memory.Crash(nil)
 	h.crash(true)
 	if err := eraseFrames(h.disk.memory, frames); err != nil {
@@ -76,7 +92,6 @@ func (h *host) loseUnsealedTail(firstIndex int) {
 	}
 	w.log("h%d loses %d unsealed frames", h.id, len(frames))
 	w.count("lost an unsealed tail")
-	h.disk.tail.isErased = true
 	h.hasForgotten = true // a peer's watermark or the progress marker may reveal the loss
 	h.recordReplicaIDLoss()
 	h.promises = selectSealedPromises(h.promises)

@@ -150,11 +150,10 @@ func (h *host) start() {
 		return
 	}
 	w.log("h%d starts: loss %d, sequence %d", h.id, stored.Loss, stored.Sequence)
-	// A failed or unfinished write can leave a frame behind the erased ones, which then are damage, as in auditDisk.
-	if !h.disk.tail.isErased || stored.Loss != wire.LossDamaged {
+	if !h.disk.tail.hasHole || stored.Loss != wire.LossDamaged {
 		h.checkRecovered(&stored, h.promises)
 	}
-	h.disk.tail.isErased = false
+	h.disk.tail.hasHole = false
 	if stored.Loss == wire.LossDamaged {
 		h.voidReplicaIDs()
 	}

@@ -93,6 +93,9 @@ func (p *process) handleWriteResult(write *queuedWrite, err error) {
 	if w.trace != nil {
 		w.log("h%d write %d: %v", p.host.id, write.Number, err)
 	}
+	if err != nil {
+		p.host.disk.tail.recordFailedWrite()
+	}
 	switch {
 	case err == nil:
 		p.host.disk.writeCount++
