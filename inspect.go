@@ -94,6 +94,8 @@ type ReplicaReport struct {
 	Learners       []MemberReport `json:"learners,omitempty"`
 	// NonVoters lists its permanent non-voters.
 	NonVoters []MemberReport `json:"non_voters,omitempty"`
+	// RemovedHosts lists the hosts that membership calls, and not the cluster's moves, have last removed or made non-voters.
+	RemovedHosts []HostID `json:"removed_hosts,omitempty"`
 }
 
 // MemberReport is one member of a stored membership.

@@ -66,6 +66,9 @@ func describeReplica(source *offline.Replica) ReplicaReport {
 	for _, id := range source.NonVoters {
 		report.NonVoters = append(report.NonVoters, MemberReport{HostID: HostID(id)})
 	}
+	for _, id := range source.RemovedHosts {
+		report.RemovedHosts = append(report.RemovedHosts, HostID(id))
+	}
 	return report
 }
 
@@ -156,6 +159,9 @@ func convertReplicaReport(source *ReplicaReport) offline.Replica {
 	}
 	for _, nonVoter := range source.NonVoters {
 		replica.NonVoters = append(replica.NonVoters, wire.HostID(nonVoter.HostID))
+	}
+	for _, id := range source.RemovedHosts {
+		replica.RemovedHosts = append(replica.RemovedHosts, wire.HostID(id))
 	}
 	return replica
 }

@@ -19,8 +19,8 @@ type history struct {
 	ambiguous []survivingReplica
 }
 
-// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas, unless all its known
-// voters are among lostHosts. A history with ambiguous replicas comes with an error.
+// selectHistory returns no candidates if no survivor is a member of the latest group with the id of replicas, unless it has moved to
+// hosts that are all among lostHosts. A history with ambiguous replicas comes with an error.
 func selectHistory(replicas []survivingReplica, lostHosts []wire.HostID) (history, error) {
 	var h history
 	var ambiguityErr error
@@ -62,10 +62,10 @@ func selectHistory(replicas []survivingReplica, lostHosts []wire.HostID) (histor
 				newest.host.HostID, replica.host.HostID)
 		}
 	}
-	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name. But if all those
-	// that they name are lost, they may have the last copy, which their hosts would delete. A promotion asks the other hosts first.
+	// Former members alone say nothing about the group, which may have moved on to hosts that they do not name. But if it has just
+	// moved to lost hosts, they may have the last copy, which their hosts would delete. A promotion asks the other hosts first.
 	if !slices.ContainsFunc(h.listReplicas(), func(r survivingReplica) bool { return !r.isFormerMember() }) &&
-		(newest.Group == wire.CatalogGroup || ambiguityErr != nil || !newest.hasOnlyLostSuccessors(lostHosts)) {
+		(newest.Group == wire.CatalogGroup || ambiguityErr != nil || newest.isRemovedManually() || !newest.hasOnlyLostSuccessors(lostHosts)) {
 		return history{}, ambiguityErr
 	}
 	return h, ambiguityErr
@@ -74,6 +74,11 @@ func selectHistory(replicas []survivingReplica, lostHosts []wire.HostID) (histor
 func (h *history) listReplicas() []survivingReplica { return slices.Concat(h.candidates, h.superseded) }
 
 func (r survivingReplica) isFormerMember() bool { return r.State.Removed || !r.HasHost(r.host.HostID) }
+
+// isRemovedManually reports whether a membership call has removed the host of r. The host keeps such a log, so it can be of any age.
+func (r survivingReplica) isRemovedManually() bool {
+	return slices.Contains(r.RemovedHosts, r.host.HostID) && !r.HasHost(r.host.HostID)
+}
 
 // hasOnlyLostSuccessors reports whether r has the entry that removed its host from the voters, and the remaining ones are all
 // in lostHosts.

@@ -9,3 +9,15 @@
 - **Cost:** If the group has moved on from those lost hosts, the promoted replica halts with its data, and must be deleted by hand.
 - **What remains:** A former member that has only heard of its removal does not know its successors, and its older log is still deleted.
 - **Test:** `TestRecoveryPromotesAFormerMemberIfAllItsSuccessorsAreLost`. For the rest, `TestRecoveryPromotesAFormerMemberThatHasOnlyHeardOfItsRemoval` is expected to fail.
+
+## The fix promoted a replica that was removed long ago
+
+- **Found by:** a model that tested the operator's tools. 0.5.0 planned `keep`.
+- **Symptom:** `members remove` took host 1 out of a group, which then gained three voters. After the loss of the two voters that its log named, `recover` promoted that log, although
+  the group was healthy. The replica halted, the runbook's `status --wait ready` failed, and the manual's advice would have replaced the group.
+- **Cause:** Only a moved replica is deleted within seconds. One that a membership call has removed stays until it is pruned, so its log can be of any age.
+- **Fix:** Such a log is kept and not promoted, as in 0.5.0. The membership's `RemovedHosts` shows it, and the report now has that field. A move that adds the host again takes it off that list.
+- **Cost:** If that group is really lost, the removed replica needs `backup --allow-stale` and `restore-group`. If the group has become managed since the removal, the host deletes it, as 0.5.0 did.
+- **Rejected on paper:** Deleting the promoted replica once the catalog rejects it, which would be a new deletion of data that 0.5.0 kept. Marking it as removed, since its new lineage would still block `members add`.
+- **What remains:** A moved replica whose host stopped at once, and a replica that was removed before the upgrade to 0.5.0 was finalized, are promoted at any age. They halt if the group runs elsewhere.
+- **Tests:** `TestRecoveryKeepsAManuallyRemovedReplicaOfAHealthyGroup` and `TestManuallyRemovedReplicaOfALostGroupKeepsItsLogAfterARecovery`.

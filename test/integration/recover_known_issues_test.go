@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
@@ -111,8 +112,10 @@ func TestRecoveryPromotesAFormerMemberThatHasOnlyHeardOfItsRemoval(t *testing.T)
 	knownissue.ExpectFailure(t, "host 5 promotes and discards [0 0] replicas", func(t *testing.T) {
 		runManagedDeployment(t, 7, func(c *directoryCluster) {
 			c.stopHosts(5)
-			c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
-			time.Sleep(recoveryBound)
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(6, 7)}))
+			time.Sleep(2 * recoveryBound)
+			c.waitForMembers(1, 6, 7)
+			c.stopHosts(1, 2, 3, 4) // so that no record deletes the replica before it has heard of its removal
 			c.startHosts(5)
 			c.waitWithin(2*recoveryBound, "host 5 knows of its removal", func() bool {
 				group := c.getGroup(5, 1)

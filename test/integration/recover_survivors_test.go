@@ -185,14 +185,63 @@ func TestRefilledDatabasesRejoinARecoveredGroup(t *testing.T) {
 
 // See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
 func TestRecoveryPromotesAFormerMemberIfAllItsSuccessorsAreLost(t *testing.T) {
+	runVariants(t, map[string]bool{"first removal": false, "after a manual removal": true}, func(t *testing.T, wasRemoved bool) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			if wasRemoved {
+				c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
+				time.Sleep(recoveryBound)
+				c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(5, 7)}))
+				time.Sleep(2 * recoveryBound)
+				c.waitForMembers(1, 5, 6, 7)
+			}
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(6, 7)}))
+			c.waitWithin(2*recoveryBound, "host 5 knows of its removal", func() bool { return c.getGroup(5, 1).Status().Removed })
+			c.stopHosts(5, 6, 7)
+			c.expectRecovery(5, nil, listHosts(6, 7), 1, 0)
+			c.startHosts(5)
+			time.Sleep(4 * recoveryBound)
+			c.waitForCommands(5, 1, "first")
+		})
+	})
+}
+
+// runRecoveryAfterManualRemoval calls changeGroup once host 5 is removed from group 1. It then recovers host 5 without hosts 6
+// and 7, which are the only voters that its log of group 1 names, and calls test.
+func runRecoveryAfterManualRemoval(t *testing.T, changeGroup, test func(c *directoryCluster)) {
 	runManagedDeployment(t, 7, func(c *directoryCluster) {
+		c.createGroup(1, 2, 5, 6, 7)
+		c.commitCommand(5, 2, "first")
 		c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
-		c.waitWithin(electionTimeout, "host 5 knows of its removal", func() bool { return c.getGroup(5, 1).Status().Removed })
+		time.Sleep(recoveryBound)
+		changeGroup(c)
+		time.Sleep(recoveryBound)
 		c.stopHosts(5, 6, 7)
-		c.expectRecovery(5, nil, listHosts(6, 7), 1, 0)
+		c.expectRecovery(5, c.inspectDisks(5), listHosts(6, 7), 1, 0)
 		c.startHosts(5)
+		c.waitForVoters(5)
 		time.Sleep(4 * recoveryBound)
+		c.waitForCommands(5, 2, "first")
+		test(c)
+	})
+}
+
+func TestRecoveryKeepsAManuallyRemovedReplicaOfAHealthyGroup(t *testing.T) {
+	runRecoveryAfterManualRemoval(t, func(c *directoryCluster) {
+		for _, host := range listHosts(1, 3) {
+			c.checkError(c.getGroup(6, 1).AddMember(c.newContext(), host))
+		}
+	}, func(c *directoryCluster) {
+		c.checkError(c.getGroup(1, 1).AddMember(c.newContext(), 5))
 		c.waitForCommands(5, 1, "first")
+	})
+}
+
+func TestManuallyRemovedReplicaOfALostGroupKeepsItsLogAfterARecovery(t *testing.T) {
+	runRecoveryAfterManualRemoval(t, func(*directoryCluster) {}, func(c *directoryCluster) {
+		restored := newDirectoryCluster(c.T, "restored", 1, 1)
+		c.checkError(restored.restoreHost(1, c.takeBackup(5, termraft.BackupOptions{Groups: []groupID{1}, AllowStale: true})))
+		restored.startHosts(1)
+		restored.waitForCommands(1, 1, "first")
 	})
 }
 
