@@ -106,8 +106,8 @@ func (a *Agent) observeReplica(summary *loop.ReplicaSummary) {
 		a.replicas.countMembers(summary.Latest, 1)
 		a.replicas.countMembers(r.summary.Latest, -1)
 	}
-	if r.summary.IsRemoved && r.summary.Latest != nil && summary.Latest == nil && r.isListed(a.self) &&
-		r.record.Lineage == r.summary.Latest.Lineage {
+	if r.summary.Latest != nil && summary.Latest == nil && r.isListed(a.self) && r.record.Lineage == r.summary.Latest.Lineage &&
+		(r.summary.IsRemoved || r.hasUnrecordedRemoval(a.self)) {
 		r.record = nil // the deleted log knew better
 	}
 	if !hasLeftGroup(summary) {
@@ -209,6 +209,13 @@ func (a *Agent) reviewReplicas() {
 }
 
 func (r *replica) isListed(host wire.HostID) bool { return r.record != nil && r.record.HasHost(host) }
+
+// hasUnrecordedRemoval reports whether the log has committed a membership without host that is later than the record's. The
+// replica is not marked as removed until its leader has released it.
+func (r *replica) hasUnrecordedRemoval(host wire.HostID) bool {
+	committed := r.summary.Committed
+	return committed != nil && !committed.HasHost(host) && committed.Position.IsNewerThan(r.record.GetPosition())
+}
 
 // ListMissingGroups returns the groups that have this host as a member and do not run here. It fails if the host has
 // lost data, and the catalog has not said which groups it had.

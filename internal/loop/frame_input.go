@@ -201,7 +201,10 @@ func (l *Loop) handleUndeliverable(r *replica, from *raft.Link) {
 	case isForeign:
 		l.reportForeignGroup(r, from)
 	case r == nil || r.group == nil:
-		l.reportContact(envelope, LeaderContact)
+		// The leader serves a removed host only for the calls of its replica, so a deleted one must not start again.
+		if r != nil && r.raft.GetLastIndex() > 0 || !wire.DecodeHeartbeat(&l.decoder).IsForFormerMember {
+			l.reportContact(envelope, LeaderContact)
+		}
 	}
 }
 

@@ -95,6 +95,7 @@ func (r *Replica) startRound() {
 	for _, f := range r.leadership.followers {
 		SendTo(r, f.link, f.replica, wire.LaneData, wire.Heartbeat{
 			Commit: r.commit, Round: q.round, ForRead: true, Starts: r.listTermStarts(f, r.state.Term),
+			IsForFormerMember: r.isFormerMember(f),
 		})
 	}
 }

@@ -58,6 +58,11 @@ func (r *Replica) AdoptRemovedFollower(link *Link, id wire.ReplicaID) {
 
 func (f *follower) isRemoved() bool { return f.forwarding.releaseAt != 0 }
 
+// isFormerMember reports whether the latest membership lacks the host of f. It searches that only during a change.
+func (r *Replica) isFormerMember(f *follower) bool {
+	return (f.isRemoved() || r.leadership.committedMembership != r.membership) && !r.membership.HasHost(f.link.Host)
+}
+
 // isAwaitedByRemovedFollower reports whether a transfer must wait, because no successor replicates to a removed host.
 func (r *Replica) isAwaitedByRemovedFollower() bool {
 	e := r.environment

@@ -142,6 +142,7 @@ func DecodeAppendRejection(d *Decoder) AppendRejection {
 const (
 	canStoreFlag byte = 1 << iota
 	announcementFlag
+	formerMemberFlag
 )
 
 func readOptionalFlags(d *Decoder) byte {
@@ -161,6 +162,9 @@ type Heartbeat struct {
 	ConflictIndex uint64
 	// IsAnnouncement says that each Exchange repeats the heartbeat, until its withdrawal. It is encoded only if set.
 	IsAnnouncement bool
+	// IsForFormerMember says that the leader's latest membership lacks the recipient's host. It is in the same last byte, which
+	// earlier releases ignore.
+	IsForFormerMember bool
 }
 
 // Kind implements Body.
@@ -173,23 +177,31 @@ func (m Heartbeat) AppendTo(buffer []byte) []byte {
 	buffer = AppendBool(buffer, m.ForRead)
 	buffer = appendTermStarts(buffer, m.Starts)
 	buffer = AppendUvarint(buffer, m.ConflictIndex)
+	var flags byte
 	if m.IsAnnouncement {
-		buffer = append(buffer, announcementFlag)
+		flags |= announcementFlag
+	}
+	if m.IsForFormerMember {
+		flags |= formerMemberFlag
+	}
+	if flags != 0 {
+		buffer = append(buffer, flags)
 	}
 	return buffer
 }
 
 // DecodeHeartbeat reads the body of a KindHeartbeat message.
 func DecodeHeartbeat(d *Decoder) Heartbeat {
-	return Heartbeat{
+	m := Heartbeat{
 		Commit:        d.ReadUvarint(),
 		Round:         d.ReadUvarint(),
 		ForRead:       d.ReadBool(),
 		Starts:        decodeTermStarts(d),
 		ConflictIndex: d.ReadUvarint(),
-
-		IsAnnouncement: readOptionalFlags(d)&announcementFlag != 0,
 	}
+	flags := readOptionalFlags(d)
+	m.IsAnnouncement, m.IsForFormerMember = flags&announcementFlag != 0, flags&formerMemberFlag != 0
+	return m
 }
 
 // HeartbeatResponse answers a Heartbeat, or any message of a leader with an old term.

@@ -24,4 +24,12 @@ deleted. Only one with an attempt asks, and so for at most four election timeout
 
 **A deleted replica got its data back,** as a model found that tested this fix (4 of 22 rounds). The successor's heartbeats made `OnUnknownGroup` start an empty
 replica, and the leader kept the removed follower under the new replica id. It now releases a removed follower whose id changes, since the new replica has no attempts.
-The empty replica can still start, as in 0.5.0. The test is `TestRemovedHostWithANewReplicaIDGetsNoEntries`.
+The test is `TestRemovedHostWithANewReplicaIDGetsNoEntries`.
+
+**The empty replica still started,** for two reasons. The heartbeats to a removed follower counted as a leader's contact. They now carry a flag, and start no replica without a log.
+And the host kept a record that listed it, unless the deleted replica was marked as removed, which waits for the leader's release. A committed membership without the host now
+drops that record too. The cost is one comparison for each heartbeat. The test is `TestReplicaThatIsDeletedAfterItsRemovalIsNotStartedAgain`, which needs both changes.
+
+**Open.** A host that deletes its replica before it has heard of the removal cannot be told from a member that has lost its data, and the catalog's record or a heartbeat in flight starts it again.
+The original case deletes at a random time. On an overloaded machine, 25 replicas restarted empty in 51 rounds, against 53 in 53 before. In 2 and 3 of those rounds some also got entries,
+and the cause of that was not found. `TestReplicaThatIsDeletedBeforeItHearsOfItsRemovalIsNotStartedAgain` is expected to fail.
