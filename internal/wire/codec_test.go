@@ -170,7 +170,8 @@ func FuzzDecode(f *testing.F) {
 func clearOptionalFlags(value any) (cleared any, hasFlags bool) {
 	switch m := value.(type) {
 	case Heartbeat:
-		hasFlags, m.IsAnnouncement = m.IsAnnouncement, false
+		hasFlags = m.IsAnnouncement || m.IsForFormerMember
+		m.IsAnnouncement, m.IsForFormerMember = false, false
 		return m, hasFlags
 	case HeartbeatResponse:
 		hasFlags = m.CanStoreWhileIneligible || m.IsAnnouncement
