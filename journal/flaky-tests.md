@@ -86,6 +86,7 @@ unfinished write has followed the erased frames. The start had kept
 | Test | Before | After | Cause |
 |---|---|---|---|
 | `TestLaggingReaderKeepsItsLogWhileAMemberIsDown` | 1 in CI; 3 of 303 | 0 of 600 | Test: its reader began at the zero position, in a group that had had no reader. See below |
+| `TestAdoptDataDirWorksAfterAStartWithoutQuorum` | 2 of 317; 16 of 16 with writes of 120 ms | 0 of 300; 0 of 16 | Test: a follower had applied its first entries but not stored them, and `Close` waits only 30 ms for that. Its copy was empty |
 
 The first command made a checkpoint due before it was applied, so the checkpoint covered only the three entries of the elections. Every member had stored those,
 and `iter.Pull2` opens the reader only at the first `next`, so nothing held them. The reader now begins after a command that the absent member lacks.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,6 +88,19 @@ func (c *realCluster) expectCaughtUp(index uint64) {
 	}
 }
 
+// waitUntilStored waits until the entry at index is on every disk. A follower can apply an entry before it has stored it.
+func (c *realCluster) waitUntilStored(index uint64) {
+	c.t.Helper()
+	c.waitUntil("every member has stored the entry", func() bool {
+		for id := range c.Hosts {
+			if status := c.getReplica(id).Status(); status.Role == termraft.Leader {
+				return !slices.ContainsFunc(status.Members, func(member termraft.Member) bool { return member.MatchIndex < index })
+			}
+		}
+		return false
+	})
+}
+
 // copyDataDir replaces the directory of a stopped host with a file-by-file copy, and returns its path.
 func (c *realCluster) copyDataDir(id hostID) string {
 	path := c.GetDataDir(id)
@@ -160,6 +174,7 @@ func TestAdoptDataDirWorksAfterAStartWithoutQuorum(t *testing.T) {
 	c := startRealCluster(t, nil)
 	index := c.commit(1)
 	c.expectCaughtUp(index)
+	c.waitUntilStored(index)
 	forEachHost := func(action func(hostID)) {
 		for id := hostID(1); id <= 3; id++ {
 			action(id)
