@@ -1,33 +1,69 @@
 package pebblestore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
-	"strings"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A manifest that has lost whole records at its end looks like that of a kill before them. So the name of an empty file has
-// the number of the manifest and the size that it had at a sync. That file is not synced, so it may name an earlier sync.
+// A manifest cannot show whether its end is an unfinished write, or has been damaged or lost. So the name of an empty file has
+// the number of the manifest and its committed size: Pebble has acted on no record beyond that size. If the file is
+// missing, as after release 0.5.0 or on a full volume, it may have acted on any record.
 const (
 	manifestPrefix     = "MANIFEST-"
-	manifestSizePrefix = "manifest-size-"
-	manifestSizeFormat = manifestSizePrefix + "%d-%d"
+	manifestSizeFormat = "manifest-size-%d-%d"
 )
-
-// manifestWriter updates that file. Pebble writes one manifest at a time.
-type manifestWriter struct {
-	pebblevfs.File
-	directory         directory
-	number, byteCount int64
-	// sizeName is empty until the file exists.
-	sizeName string
-}
 
 func parseManifestNumber(name string) (number int64, isManifest bool) {
 	_, err := fmt.Sscanf(name, manifestPrefix+"%d", &number)
 	return number, err == nil
+}
+
+func parseManifestSize(name string) (number, byteCount int64, isSize bool) {
+	_, err := fmt.Sscanf(name, manifestSizeFormat, &number, &byteCount)
+	return number, byteCount, err == nil
+}
+
+// findCommittedSize returns zero if names has no size of the manifest with that number.
+func findCommittedSize(names []string, number int64) (committedBytes int64) {
+	for _, name := range names {
+		if sizeNumber, byteCount, isSize := parseManifestSize(name); isSize && sizeNumber == number {
+			committedBytes = max(committedBytes, byteCount)
+		}
+	}
+	return committedBytes
+}
+
+// manifestWriter stores the committed size of a manifest. Pebble writes one manifest at a time.
+type manifestWriter struct {
+	pebblevfs.File
+	directory directory
+	// directoryFile stays open, so that Sync works in a process that has no free descriptor.
+	directoryFile                     pebblevfs.File
+	number, byteCount, committedBytes int64
+}
+
+// newManifestWriter owns file, also if it fails. It removes the sizes of deleted manifests, but not that of the previous
+// one, which is current until Pebble has moved its marker.
+func (d directory) newManifestWriter(file pebblevfs.File, number, byteCount int64) (pebblevfs.File, error) {
+	names, err := d.fs.List(d.path)
+	w := &manifestWriter{File: file, directory: d, number: number, byteCount: byteCount, committedBytes: findCommittedSize(names, number)}
+	if err == nil {
+		w.directoryFile, err = d.fs.OpenDir(d.path)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	for _, name := range names {
+		sizeNumber, _, isSize := parseManifestSize(name)
+		if isSize && !slices.Contains(names, fmt.Sprintf(manifestPrefix+"%06d", sizeNumber)) {
+			_ = d.fs.Remove(d.joinPath(name)) // the next manifest repeats it
+		}
+	}
+	return w, nil
 }
 
 // Write implements io.Writer.
@@ -37,38 +73,39 @@ func (w *manifestWriter) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// Sync implements pebblevfs.File. If the size cannot be stored, the next call tries again.
+// Sync implements pebblevfs.File. If the new size cannot be stored, it removes the earlier one, and the next call tries again.
 func (w *manifestWriter) Sync() error {
-	if err := w.File.Sync(); err != nil {
+	if err := w.File.Sync(); err != nil || w.byteCount == w.committedBytes {
 		return err
 	}
-	d, name := w.directory, fmt.Sprintf(manifestSizeFormat, w.number, w.byteCount)
-	if w.sizeName == "" || d.fs.Rename(d.joinPath(w.sizeName), d.joinPath(name)) != nil {
-		names, _ := d.fs.List(d.path)
-		for _, earlier := range names {
-			if strings.HasPrefix(earlier, manifestSizePrefix) {
-				_ = d.fs.Remove(d.joinPath(earlier))
-			}
+	d := w.directory
+	earlierPath := d.joinPath(fmt.Sprintf(manifestSizeFormat, w.number, w.committedBytes))
+	path := d.joinPath(fmt.Sprintf(manifestSizeFormat, w.number, w.byteCount))
+	if d.fs.Rename(earlierPath, path) != nil {
+		if err := d.fs.Remove(earlierPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
-		if file, err := d.fs.Create(d.joinPath(name), pebblevfs.WriteCategoryUnspecified); err == nil {
+		if file, err := d.fs.Create(path, pebblevfs.WriteCategoryUnspecified); err == nil {
 			_ = file.Close() // it is empty
 		}
 	}
-	w.sizeName = name
-	return nil
+	w.committedBytes = w.byteCount
+	return w.directoryFile.Sync()
 }
 
-// hasLostRecords reports whether the manifest at path is shorter than it has been at a sync.
-func (d directory) hasLostRecords(path string) (bool, error) {
-	info, err := d.fs.Stat(path)
+// Close implements io.Closer.
+func (w *manifestWriter) Close() error { return errors.Join(w.File.Close(), w.directoryFile.Close()) }
+
+// commitManifest must precede a writable open. A kill can leave a whole record beyond the committed size, which may
+// not even be synced. Pebble acts on it, and starts a new manifest at once only if it has a log to replay.
+func (d directory) commitManifest(manifest manifestState) error {
+	file, err := d.fs.Open(manifest.path)
 	if err != nil {
-		return false, err
+		return err
 	}
-	names, err := d.fs.List(d.path)
-	currentNumber, _ := parseManifestNumber(d.fs.PathBase(path))
-	return slices.ContainsFunc(names, func(name string) bool {
-		var number, byteCount int64
-		_, err := fmt.Sscanf(name, manifestSizeFormat, &number, &byteCount)
-		return err == nil && number == currentNumber && byteCount > info.Size()
-	}), err
+	w, err := d.newManifestWriter(file, manifest.number, manifest.byteCount)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.Sync(), w.Close())
 }

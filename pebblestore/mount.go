@@ -73,7 +73,7 @@ func (m mountFS) createChecked(name string, create func() (pebblevfs.File, error
 	}
 	m.database.appendedFiles.addPath(name)
 	if number, isManifest := parseManifestNumber(m.PathBase(name)); isManifest {
-		return &manifestWriter{File: file, directory: directory{fs: m, path: m.PathDir(name)}, number: number}, nil
+		return directory{fs: m, path: m.PathDir(name)}.newManifestWriter(file, number, 0)
 	}
 	return file, nil
 }

@@ -77,7 +77,7 @@ func (d directory) verifyOrQuarantine(settings *pebble.Options) (found inventory
 	damage := errors.New("an earlier run has found damage")
 	if !isMarked {
 		if found, damage = verifyDatabase(d.path, settings); damage == nil && !settings.ReadOnly {
-			return found, d.keepUnlistedTables(found.unlistedTables)
+			return found, d.prepareManifest(found.unlistedTables)
 		} else if !isDamage(damage) {
 			return found, damage
 		}

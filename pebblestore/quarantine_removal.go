@@ -32,9 +32,9 @@ func (d directory) listQuarantinedStates(settings *pebble.Options) map[string][]
 }
 
 func (d directory) listStates(settings *pebble.Options) (states []labeledState, err error) {
-	if _, isIncomplete, err := d.checkManifest(); err != nil {
+	if manifest, err := d.checkManifest(); err != nil {
 		return nil, err
-	} else if isIncomplete {
+	} else if manifest.hasLostRecords {
 		return nil, errIncompleteManifest
 	}
 	settings = settings.Clone()

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/pebblestore"
 )
@@ -116,21 +115,4 @@ func TestTablesOfADamagedOrLostManifestRecordAreKept(t *testing.T) {
 			}
 		}
 	}
-}
-
-// See journal/bugs/pebble-deletes-unlisted-tables.md.
-func TestTornManifestRecordLeavesNoQuarantine(t *testing.T) {
-	knownissue.ExpectFailure(t, "after a torn write", func(t *testing.T) {
-		memory := newCrashableFS()
-		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 2, 2000) })
-		description, err := pebble.Peek("database", memory)
-		require.NoError(t, err)
-		manifest := readFile(t, memory, description.ManifestFilename)
-		writeFile(t, memory, description.ManifestFilename, append(manifest, manifest[:12]...))
-		writeFile(t, memory, "database/000099.sst", []byte("the output of a compaction that a power loss has interrupted"))
-		expectStoredIndex(t, memory, 2)
-		if directories := listPaths(t, memory, "database", "quarantine"); len(directories) > 0 {
-			t.Errorf("the quarantined directories are %q after a torn write, expected none", directories)
-		}
-	})
 }

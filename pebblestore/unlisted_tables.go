@@ -26,48 +26,87 @@ func findUnlistedTables(source *pebble.DB, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isTableFile(name) || isListed[name] })
 }
 
-// keepUnlistedTables quarantines names, which a writable open would delete, if the manifest's last record is damaged
-// or lost. Pebble takes that for an unfinished write, but it may have been synced, and the host's log compacted behind its tables.
-func (d directory) keepUnlistedTables(names []string) error {
-	if len(names) == 0 {
+// prepareManifest must precede a writable open, which deletes unlistedTables.
+func (d directory) prepareManifest(unlistedTables []string) error {
+	manifest, err := d.checkManifest()
+	switch {
+	case errors.Is(err, pebble.ErrDBDoesNotExist):
 		return nil
-	}
-	manifestPath, isIncomplete, err := d.checkManifest()
-	if !isIncomplete {
+	case err != nil:
 		return err
+	case manifest.hasLostRecords && len(unlistedTables) > 0:
+		return d.keepUnlistedTables(manifest.path, unlistedTables)
+	case manifest.hasUncommittedRecords:
+		return d.commitManifest(manifest)
 	}
+	return nil
+}
+
+// keepUnlistedTables quarantines names. Pebble takes a damaged or lost record for an unfinished write, but the host may have
+// compacted its log behind that record's tables.
+func (d directory) keepUnlistedTables(manifestPath string, names []string) error {
 	target := d.getChild(makeQuarantinedName())
-	guard.GetDefaultLogger().Warn("the last record of the manifest is incomplete, damaged or lost, so the tables that the others do not list are "+
+	guard.GetDefaultLogger().Warn("the last record of the manifest is damaged or lost, so the tables that the others do not list are "+
 		"being quarantined; delete them once all groups serve", "directory", target.path)
 	if err := target.ensureExists(); err != nil {
 		return err
 	}
-	err = pebblevfs.LinkOrCopy(d.fs, manifestPath, target.joinPath(d.fs.PathBase(manifestPath)))
+	err := pebblevfs.LinkOrCopy(d.fs, manifestPath, target.joinPath(d.fs.PathBase(manifestPath)))
 	for _, name := range names {
 		err = errors.Join(err, d.fs.Rename(d.joinPath(name), target.joinPath(name)))
 	}
 	return errors.Join(err, target.syncEntries(), d.syncEntries())
 }
 
-// checkManifest finds the current manifest, and reports whether its last record is damaged or lost.
-func (d directory) checkManifest() (path string, isIncomplete bool, err error) {
-	description, err := pebble.Peek(d.path, d.fs)
-	if err != nil {
-		return "", false, err
-	}
-	path = description.ManifestFilename
-	isDamaged, err := hasDamagedRecord(d.fs, path)
-	isShortened, sizeErr := d.hasLostRecords(path)
-	return path, isDamaged || isShortened, errors.Join(err, sizeErr)
+// manifestState describes the current manifest. Neither flag is set if it ends with a torn write.
+type manifestState struct {
+	path              string
+	number, byteCount int64
+	// hasLostRecords says that a record is damaged or missing on which Pebble may have acted.
+	hasLostRecords bool
+	// hasUncommittedRecords says that all records are whole, and that the committed size does not cover them.
+	hasUncommittedRecords bool
 }
 
-func hasDamagedRecord(filesystem pebblevfs.FS, path string) (isDamaged bool, err error) {
-	file, err := filesystem.Open(path)
+func (d directory) checkManifest() (manifest manifestState, err error) {
+	names, err := d.fs.List(d.path)
 	if err != nil {
-		return false, err
+		return manifest, err
+	} else if !hasManifestMarker(names) {
+		return manifest, pebble.ErrDBDoesNotExist
+	}
+	description, err := pebble.Peek(d.path, d.fs)
+	if err != nil {
+		return manifest, err
+	}
+	manifest.path = description.ManifestFilename
+	manifest.number, _ = parseManifestNumber(d.fs.PathBase(manifest.path))
+	file, err := d.fs.Open(manifest.path)
+	if err != nil {
+		return manifest, err
 	}
 	defer func() { _ = file.Close() }() // it is read-only
-	for records := record.NewReader(file, 0); err == nil; {
+	info, err := file.Stat()
+	if err != nil {
+		return manifest, err
+	}
+	manifest.byteCount = info.Size()
+	committedBytes := findCommittedSize(names, manifest.number)
+	isDamaged, err := hasDamagedRecord(io.NewSectionReader(file, 0, manifest.byteCount))
+	switch {
+	case err != nil:
+	case manifest.byteCount < committedBytes || isDamaged && committedBytes == 0:
+		manifest.hasLostRecords = true
+	case isDamaged:
+		manifest.hasLostRecords, err = hasDamagedRecord(io.NewSectionReader(file, 0, committedBytes))
+	default:
+		manifest.hasUncommittedRecords = manifest.byteCount > committedBytes
+	}
+	return manifest, err
+}
+
+func hasDamagedRecord(input io.Reader) (isDamaged bool, err error) {
+	for records := record.NewReader(input, 0); err == nil; {
 		var content io.Reader
 		if content, err = records.Next(); err == nil {
 			_, err = io.Copy(io.Discard, content)

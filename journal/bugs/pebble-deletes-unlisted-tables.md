@@ -4,16 +4,18 @@
 - **Symptom.** With a damaged last record, the database opened at an earlier index, and Pebble deleted that record's tables. The host may
   have compacted its log behind them, so without a peer they were the only copy.
 - **Cause.** Pebble takes such a record for a torn write, and deletes every table that the manifest does not list.
-- **Fix.** If there are unlisted tables and the manifest ends with an invalid record, or is shorter than it was at a sync, `Open` moves them to `quarantined-TIME`, with a link to
+- **Fix.** If there are unlisted tables and a record within the manifest's committed size is damaged or missing, `Open` moves them to `quarantined-TIME`, with a link to
   that manifest. The database continues with its correct prefix, and the host replays its log or restores from a peer, as before.
-- **First attempt.** It looked only for an invalid record, but a manifest that is cut between two records equals that of a kill. So the name
-  of an empty file, `manifest-size-NUMBER-BYTES`, now has the size at the last sync. It is not synced, so it is a lower bound.
+  The name of an empty file, `manifest-size-NUMBER-BYTES`, has that size. It is durable before the manifest's sync returns to Pebble, so a record beyond it is a torn write.
+  A size that cannot be stored is removed, and without one every invalid record counts as damage. `Open` commits a whole record that a kill has left beyond the size.
+- **First attempt.** It looked only for an invalid record, but a manifest that is cut between two records equals that of a kill.
+- **Second attempt.** The size was not synced, so it was only a lower bound, and each torn record left the tables of a flush or a compaction for good. A general checker of
+  power losses, written by a model, failed on that now and then. ext4 can commit the new size of a file before the bytes that were appended to its last block. With each power loss moved to just before the
+  manifest's sync, after another file's sync, 12 of 38 left a quarantine. With the synced size, none of 36 did.
 - **Rejected on paper.** Keeping all unlisted tables would leave a directory after most kills, which interrupt a compaction. Ingesting them
   cannot work: a table's references to blob files were in the lost record. So the files are kept for an expert, and not served.
-- **Cost.** One rename for each sync of the manifest, and one more read of the manifest at a start that finds unlisted tables. A power loss that tears a record leaves the output of one
-  flush or compaction for the operator to delete.
-- **Open.** A general checker of power losses has since failed on that directory, in one run, without a lost or wrong answer. If the size were synced with the manifest, a record beyond it would be
-  known as torn. That costs a directory sync for each, and needs an answer for a size that cannot be stored. It was not built. `TestTornManifestRecordLeavesNoQuarantine` is expected to fail.
+- **Cost.** One rename and one sync of the directory for each sync of the manifest, one descriptor, and one more read of the manifest at each start.
+  A power loss that tears a record of release 0.5.0, directly before the upgrade, still leaves a quarantine.
 - **What remains.** A gap among batches from before the chain existed cannot be detected: those releases stored no
   marker, the applied index is that of the last batch, and the log of the missing ones is gone. Only a comparison of replicas shows it.
-- **Test.** `TestTablesOfADamagedOrLostManifestRecordAreKept`.
+- **Tests.** `TestTablesOfADamagedOrLostManifestRecordAreKept`, `TestTornManifestRecordLeavesNoQuarantine`, and the others in `manifest_size_test.go`.
