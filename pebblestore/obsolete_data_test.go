@@ -189,6 +189,22 @@ func TestQuarantinesOfTheLastCopiesStayUntilTheGroupIsDestroyed(t *testing.T) {
 	})
 }
 
+func TestQuarantineIsDeletedOnceItsDestroyedGroupIsCreatedAgain(t *testing.T) {
+	runWithCreatedGroup(t, onAllHosts, func(t *testing.T, c *databaseCluster) {
+		c.damageDatabase(3, ".blob")
+		require.NoError(t, c.GetHost(1).DestroyGroup(t.Context(), createdGroup))
+		creationResult := make(chan error, 1)
+		go func() { creationResult <- c.GetHost(1).CreateGroup(t.Context(), createdGroup, onAllHosts) }() // it waits for host 3
+		time.Sleep(5 * time.Second)
+		c.StartHost(3)
+		require.NoError(t, <-creationResult)
+		c.Propose(createdGroup, []byte("first"))
+		c.Propose(createdGroup, []byte("second"))
+		c.expectQuarantineCount(3, 0)
+		c.expectKeyCounts([3]uint64{2, 2, 2})
+	})
+}
+
 // See journal/bugs/quarantined-databases-fill-the-volume.md.
 func TestUnreadableQuarantineIsDeletedOnceAllGroupsServe(t *testing.T) {
 	knownissue.ExpectFailure(t, "has the quarantines", func(t *testing.T) {

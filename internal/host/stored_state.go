@@ -11,12 +11,18 @@ import (
 // IsStateSuperseded reports whether the running replica of id has reached appliedIndex in the history that label names.
 func (h *Host) IsStateSuperseded(id wire.GroupID, label string, appliedIndex uint64) bool {
 	lineage, isOwned := apply.ParseLabelLineage(label, id, h.config.ClusterID)
+	runningLineage, isHealthy := h.findHealthyLineage(id, appliedIndex)
+	return isOwned && isHealthy && runningLineage == lineage
+}
+
+// findHealthyLineage returns the lineage of the replica of id, if that is healthy and has applied minIndex.
+func (h *Host) findHealthyLineage(id wire.GroupID, minIndex uint64) (lineage uint64, isHealthy bool) {
 	replica := h.GetReplica(id)
-	if !isOwned || replica == nil || replica.Handle.AppliedIndex.Load() < appliedIndex {
-		return false
+	if replica == nil || replica.Handle.AppliedIndex.Load() < minIndex {
+		return 0, false
 	}
 	view := replica.Handle.GetView()
-	return !view.Stopped && !view.Recovering && view.Err == nil && view.Membership.Lineage == lineage
+	return view.Membership.Lineage, !view.Stopped && !view.Recovering && view.Err == nil
 }
 
 // IsStateAbandoned reports whether the catalog shows that the history of id which label names has been destroyed. A move
@@ -27,10 +33,12 @@ func (h *Host) IsStateAbandoned(ctx context.Context, id wire.GroupID, label stri
 		return false, nil
 	}
 	record, err := h.readQuarantinedRecord(ctx, id)
-	if err != nil {
+	if err != nil || !slices.Contains(record.DestroyedLineages, lineage) {
 		return false, err
 	}
-	return slices.Contains(record.DestroyedLineages, lineage) && !h.hasReplica(id), nil // a successor may have staged a snapshot
+	// A successor may have staged a snapshot beside that state. Once it has applied an entry, its run has begun to use the database.
+	runningLineage, isHealthy := h.findHealthyLineage(id, 1)
+	return !h.hasReplica(id) || isHealthy && runningLineage != lineage, nil
 }
 
 func (h *Host) hasReplica(id wire.GroupID) bool {

@@ -5,7 +5,7 @@
   allows, it became ready with 171 MiB, against 19 MiB on the others. No answer was wrong: a later group with such an id has another lineage.
 - **Cause.** `OnDeleted` runs only for a replica that the data directory has. Nothing compared the groups of a database with the catalog.
 - **Fix.** `pebblestore` passes the label of each group that no run has read since `Open` to `Disk.IsStateAbandoned`. The host
-  answers whether that lineage is destroyed, and has no replica with that id.
+  answers whether that lineage is destroyed, and has no replica with that id, or a healthy one of another lineage.
   A run that starts meanwhile waits for the deletion, and then finds an empty database.
 - **Kept.** Keys without a label, those of another cluster or lineage, and those of a group that has moved away.
 - **A loss that the first version caused.** It also deleted the keys of a group that the catalog placed elsewhere. A model that tested it attached the databases of six hosts to the wrong

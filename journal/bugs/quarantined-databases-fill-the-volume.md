@@ -15,5 +15,7 @@
 - **Tests.** `TestQuarantineIsDeletedOnceItsGroupsAreRestored`, `TestQuarantinesOfTheLastCopiesStayUntilTheGroupIsDestroyed`.
   `TestUnreadableQuarantineIsDeletedOnceAllGroupsServe` is expected to fail.
 
-**Also open,** found by a model that tested `pebblestore`: a quarantine stays if one of its groups was destroyed and created again on that host.
-`IsStateAbandoned` is false while the host has a replica with the id, which only the live database needs. No fix was tried.
+**A group that was created again,** found by a model that tested `pebblestore`: a quarantine stayed if one of its groups was destroyed and created again on that host.
+`IsStateAbandoned` was false while the host had any replica with the id, because a successor that has not run may have staged a snapshot in the live database.
+It is now also true once a healthy replica of another lineage has applied an entry. That run has claimed the live keys, so only the quarantine is deleted.
+`TestQuarantineIsDeletedOnceItsDestroyedGroupIsCreatedAgain` shows it.
