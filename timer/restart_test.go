@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
-	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -21,11 +20,14 @@ type timerMachine struct {
 	table atomic.Pointer[Table]
 	// replacesTable makes Restore decode into a new table.
 	replacesTable bool
+	probeCount    atomic.Int64
 }
 
 func (m *timerMachine) Apply(entry termraft.Entry) any {
 	if tick, isTick := bytes.CutPrefix(entry.Data, []byte(tickPrefix)); isTick {
-		m.table.Load().ApplyTick(tick)
+		if m.table.Load().ApplyTick(tick); len(tick) == probeBytes {
+			m.probeCount.Add(1)
+		}
 	} else {
 		m.table.Load().SetTimer(string(entry.Data), 1)
 	}
@@ -85,21 +87,59 @@ func TestTimerFiresWhileHostsRestartInTurn(t *testing.T) {
 	})
 }
 
+func restartFromSnapshots(t *testing.T, c *termrafttest.Cluster[*timerMachine]) {
+	for _, host := range c.GetHostIDs() {
+		_, err := c.GetGroup(host, 1).Snapshot(t.Context())
+		require.NoError(t, err)
+		c.RestartHost(host)
+		c.WaitForReplicas(1)
+	}
+}
+
 // See journal/bugs/timer-never-fires.md.
 func TestTimerFiresAfterRestoreHasReplacedItsTable(t *testing.T) {
-	knownissue.ExpectFailure(t, "the timer has not fired", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			c := startClusterWithTimer(t, true)
-			for _, host := range c.GetHostIDs() {
-				_, err := c.GetGroup(host, 1).Snapshot(t.Context())
-				require.NoError(t, err)
-				c.RestartHost(host)
-				c.WaitForReplicas(1)
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithTimer(t, true)
+		restartFromSnapshots(t, c)
+		if time.Sleep(5 * tickInterval); hasTimer(c) {
+			t.Errorf("the timer has not fired %v after the last restart, expected it within %v", 5*tickInterval, 2*tickInterval)
+		}
+	})
+}
+
+// All hosts are in one process, so the job must not continue with the table of a follower, which may stop.
+func TestJobFindsTheReplacedTableOfItsOwnReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithTimer(t, true)
+		restartFromSnapshots(t, c)
+		for _, leader := range c.GetHostIDs() {
+			c.SetLeader(1, leader)
+			for _, follower := range []termraft.HostID{leader%3 + 1, (leader+1)%3 + 1} {
+				time.Sleep(3 * tickInterval)
+				c.StopHost(follower)
+				c.Propose(1, []byte(testKey))
+				table := c.GetStateMachine(leader, 1).table.Load()
+				if time.Sleep(tickInterval - time.Second); !table.HasTimer(testKey) {
+					t.Errorf("the timer of host %d has fired before %v", leader, tickInterval)
+				}
+				if time.Sleep(2 * tickInterval); table.HasTimer(testKey) {
+					t.Errorf("the timer of host %d has not fired while host %d is down", leader, follower)
+				}
+				c.StartHost(follower)
 			}
-			if time.Sleep(5 * tickInterval); hasTimer(c) {
-				t.Errorf("the timer has not fired %v after the last restart, expected it within %v", 5*tickInterval, 2*tickInterval)
-			}
-		})
+		}
+	})
+}
+
+func TestJobProposesNoProbeIfRestoreReusesItsTable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterWithTimer(t, false)
+		restartFromSnapshots(t, c)
+		c.ForceStepDown(1)
+		c.WaitUntil("the timer has fired", func() bool { return !hasTimer(c) })
+		if count := c.GetStateMachine(c.WaitForLeader(1), 1).probeCount.Load(); count != 0 {
+			t.Errorf("the leader has applied %d probes, expected none", count)
+		}
 	})
 }
 

@@ -23,7 +23,7 @@ const retryDelay = 20 * time.Millisecond
 const tickBytes, progressBytes = 8, 16
 
 // Table is a part of a state machine's state, and belongs in its snapshots. Only Apply and Restore may change it. It is safe for
-// concurrent use. A tick costs only the timers that it fires. Restore must decode into the existing table, because the job keeps it.
+// concurrent use. A tick costs only the timers that it fires.
 type Table struct {
 	mutex sync.Mutex
 	clock uint64
@@ -33,6 +33,7 @@ type Table struct {
 
 	interval tick.Interval
 	wakeJob  chan struct{}
+	hasJob   bool
 }
 
 // NewTable returns a table without timers.
@@ -90,9 +91,13 @@ func (t *Table) HasTimer(key string) bool {
 }
 
 // ApplyTick takes what follows the prefix in a command of the job. It removes the timers that fire, and returns their keys in
-// ascending order. A duplicate or malformed tick has no effect. Neither has a record of the time since the latest tick, which the job
-// proposes after its host has started. Do not let clients propose ticks.
+// ascending order. A duplicate or malformed tick has no effect. Neither have the job's other commands, which record the time since
+// the latest tick, or find a table that Restore has created. Do not let clients propose ticks.
 func (t *Table) ApplyTick(tick []byte) (firedKeys []string) {
+	if len(tick) == probeBytes {
+		t.applyProbe([probeBytes]byte(tick))
+		return nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(tick) != tickBytes && len(tick) != progressBytes || binary.BigEndian.Uint64(tick) != t.clock+1 {
@@ -112,35 +117,48 @@ func (t *Table) ApplyTick(tick []byte) (firedKeys []string) {
 }
 
 // NewJob returns the leader job that proposes commandPrefix and a tick every interval, while the table has a timer. A new leader
-// continues the interval, because it has applied the previous tick as a follower.
+// continues the interval, because it has applied the previous tick as a follower. If Restore decodes into a new table, the job
+// continues with that one, which costs a command in each term.
 func (t *Table) NewJob(interval time.Duration, commandPrefix string) termraft.Job {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasJob = true
+	earlierDecodeCount := joblessDecodeCount.Load()
 	return termraft.Job{Name: "timers", Run: func(ctx context.Context, term *termraft.Term) error {
-		for ctx.Err() == nil {
-			t.mutex.Lock()
-			isIdle, nextClock := len(t.deadlines) == 0, t.clock+1
-			progress, delay := t.interval.Plan(interval)
-			t.mutex.Unlock()
-			if !isIdle && delay == 0 {
-				command := binary.BigEndian.AppendUint64([]byte(commandPrefix), nextClock)
-				if progress > 0 {
-					command = binary.BigEndian.AppendUint64(command, uint64(progress))
-				}
-				// After an error it plans again. Returning that would hand leadership over, which adds elections to an overload.
-				_, _ = term.Propose(ctx, command)
-				delay = min(retryDelay, interval)
-			}
-			var timeout <-chan time.Time
-			if !isIdle {
-				timeout = time.After(delay)
-			}
-			select {
-			case <-timeout:
-			case <-t.wakeJob:
-			case <-ctx.Done():
-			}
+		table := t
+		if joblessDecodeCount.Load() != earlierDecodeCount {
+			table = t.findCurrentTable(ctx, term, interval, commandPrefix)
 		}
+		table.proposeTicks(ctx, term, interval, commandPrefix)
 		return nil
 	}}
+}
+
+func (t *Table) proposeTicks(ctx context.Context, term *termraft.Term, interval time.Duration, commandPrefix string) {
+	for ctx.Err() == nil {
+		t.mutex.Lock()
+		isIdle, nextClock := len(t.deadlines) == 0, t.clock+1
+		progress, delay := t.interval.Plan(interval)
+		t.mutex.Unlock()
+		if !isIdle && delay == 0 {
+			command := binary.BigEndian.AppendUint64([]byte(commandPrefix), nextClock)
+			if progress > 0 {
+				command = binary.BigEndian.AppendUint64(command, uint64(progress))
+			}
+			// After an error it plans again. Returning that would hand leadership over, which adds elections to an overload.
+			_, _ = term.Propose(ctx, command)
+			delay = min(retryDelay, interval)
+		}
+		var timeout <-chan time.Time
+		if !isIdle {
+			timeout = time.After(delay)
+		}
+		select {
+		case <-timeout:
+		case <-t.wakeJob:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // MarshalBinary implements [encoding.BinaryMarshaler]. Equal tables give equal bytes.
@@ -156,8 +174,8 @@ func (t *Table) MarshalBinary() ([]byte, error) {
 
 var errMalformed = errors.New("timer: the data is not a whole result of Table.MarshalBinary")
 
-// UnmarshalBinary implements [encoding.BinaryUnmarshaler], for a table from NewTable. It replaces all timers, so call it on
-// the table whose job the group runs. After an error the table is unchanged.
+// UnmarshalBinary implements [encoding.BinaryUnmarshaler], for a table from NewTable. It replaces all timers.
+// After an error the table is unchanged.
 func (t *Table) UnmarshalBinary(data []byte) error {
 	isValid := true
 	readNumber := func() uint64 {
@@ -178,6 +196,9 @@ func (t *Table) UnmarshalBinary(data []byte) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if !t.hasJob {
+		joblessDecodeCount.Add(1)
+	}
 	clear(t.deadlines)
 	clear(t.keysByDeadline)
 	t.clock, t.interval = clock, tick.NewInterval()

@@ -16,10 +16,12 @@
   A snapshot, or a database that is not replayed, forgets the records that it covers. That replica learns the progress from the next record.
 - **Test:** `TestTimerFiresWhileHostsRestartInTurn`, `TestRestartsDoNotFireATimerEarly` and `TestWorkerExpiresWhileHostsRestartInTurn`.
 
-## A replaced table: open
+## A replaced table: fixed
 
-- **Cause:** `NewJob` binds one table, and keeps ticking that one after the state machine has replaced it. Nothing links the new table to the job.
-- **Rejected on paper:** A probe entry at each term's start, whose `ApplyTick` hands its table to the job through a global map. It costs every idle group an
-  entry for each election, and picks another replica's table if a process has several. Refusing `UnmarshalBinary` on a table without a job would break
-  programs that decode a backup. A job that takes a function helps only those who already know the mistake. The manual and the Godoc now state the rule.
-- **Test:** `TestTimerFiresAfterRestoreHasReplacedItsTable` is expected to fail. It passes with a `Restore` that reuses its table.
+- **Cause:** `NewJob` bound one table, and kept ticking that one after the state machine had replaced it. Nothing linked the new table to the job.
+- **Fix:** The job proposes a probe with a random token at the start of its term, and continues with the table whose `ApplyTick` gets it. It does so only if the process has decoded into
+  a table without a job since `NewJob`, so a program that reuses its table proposes none. If several replicas of one process have applied the probe, it is repeated until only the leader has.
+- **Rejected on paper:** A probe in every program, which costs each idle group an entry for each election. Refusing `UnmarshalBinary` on a table without a job, which breaks
+  programs that decode a backup, or create the job in each term. A job that takes a function helps only those who already know the mistake.
+- **Cost:** One entry for each term in such a process, which 0.5.0 ignores, and two variables of the package.
+- **Tests:** `TestTimerFiresAfterRestoreHasReplacedItsTable`, `TestJobFindsTheReplacedTableOfItsOwnReplica`, `TestJobProposesNoProbeIfRestoreReusesItsTable`.
