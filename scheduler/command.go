@@ -41,7 +41,7 @@ const (
 	// EnableProtocol7Rules follows the finalization of peer protocol 7, and includes EnablePreconditions.
 	EnableProtocol7Rules
 	ExtendLeaseClock
-	// RecordTickProgress changes no state. It tells replicas that restart how much time has elapsed since the latest tick.
+	// RecordTickProgress changes no worker or task. It tells replicas that restart how much time has elapsed since the latest tick.
 	RecordTickProgress
 )
 

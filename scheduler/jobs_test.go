@@ -156,6 +156,28 @@ func TestGroupBecomesIdleAfterCollection(t *testing.T) {
 
 // See journal/bugs/timer-never-fires.md.
 func TestWorkerExpiresWhileHostsRestartInTurn(t *testing.T) {
+	checkExpiryDuringRestarts(t, func(_ *testing.T, c *termrafttest.Cluster[*StateMachine], index termraft.HostID) {
+		c.RestartHost(index%3 + 1)
+		time.Sleep(time.Second)
+	})
+}
+
+// Each snapshot covers the records of progress.
+func TestWorkerExpiresWhileAllHostsRestartFromSnapshots(t *testing.T) {
+	checkExpiryDuringRestarts(t, func(t *testing.T, c *termrafttest.Cluster[*StateMachine], _ termraft.HostID) {
+		time.Sleep(1500 * time.Millisecond)
+		for _, host := range c.GetHostIDs() {
+			_, err := c.GetGroup(host, testGroup).Snapshot(t.Context())
+			checkError(t, err)
+		}
+		for _, host := range c.GetHostIDs() {
+			c.RestartHost(host)
+		}
+	})
+}
+
+// checkExpiryDuringRestarts calls restartHosts until a worker has expired. A tick takes 4 s.
+func checkExpiryDuringRestarts(t *testing.T, restartHosts func(*testing.T, *termrafttest.Cluster[*StateMachine], termraft.HostID)) {
 	synctest.Test(t, func(t *testing.T) {
 		const leaseDuration = ticksPerLease * 4 * time.Second
 		c := termrafttest.NewCluster(t, termrafttest.Config[*StateMachine]{
@@ -173,8 +195,7 @@ func TestWorkerExpiresWhileHostsRestartInTurn(t *testing.T) {
 				}
 				return
 			}
-			c.RestartHost(index%3 + 1)
-			time.Sleep(time.Second)
+			restartHosts(t, c, index)
 		}
 		t.Errorf("the worker has not expired after %v, with a lease of %v", time.Since(registeredAt), leaseDuration)
 	})

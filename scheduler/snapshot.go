@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lorimer-scheduling/termraft/internal/tick"
 )
@@ -30,7 +31,7 @@ const (
 
 // listProtocol7Fields returns the numbers that protocol7SnapshotVersion adds to the header, in their order.
 func (s *replicatedState) listProtocol7Fields() []*uint64 {
-	fields := []*uint64{&s.lastAttempt, &s.attemptTerm, &s.finalTick, &s.deregistrationCount}
+	fields := []*uint64{&s.lastAttempt, &s.attemptTerm, &s.finalTick, &s.tickProgress, &s.deregistrationCount}
 	for i := range s.tickDeregistrationCounts {
 		fields = append(fields, &s.tickDeregistrationCounts[i])
 	}
@@ -143,6 +144,7 @@ func (m *StateMachine) Restore(input io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.state, m.interval = restored, tick.NewInterval()
+	m.interval.ApplyProgress(time.Duration(restored.tickProgress))
 	m.publishLeaseClock()
 	return nil
 }

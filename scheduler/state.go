@@ -74,6 +74,8 @@ type replicatedState struct {
 	lastAttempt, attemptTerm uint64
 	// finalTick is the value up to which clock advances without workers and ended tasks.
 	finalTick uint64
+	// tickProgress is the highest number of nanoseconds since the latest tick that a RecordTickProgress has stated.
+	tickProgress uint64
 	// deregistrationCount is the number of deregistrations. tickDeregistrationCounts holds its value at the start of each
 	// tick of the last lease, by that tick modulo its length.
 	deregistrationCount      uint64
@@ -253,7 +255,7 @@ func (s *state) advanceClock(clock uint64) {
 	if clock != s.clock+1 {
 		return
 	}
-	s.clock = clock
+	s.clock, s.tickProgress = clock, 0
 	s.collectTombstones()
 	for taskSlot, task := range s.tasks.iterate(s.finishedTasks) {
 		if !s.haveLeasesElapsed(task.finishClock, FinishedTaskRetention) {

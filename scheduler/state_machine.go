@@ -140,6 +140,9 @@ func (m *StateMachine) applyEntry(entry *termraft.Entry) Code {
 		m.interval.Restart()
 	} else if command.Kind == RecordTickProgress && command.clock == previousClock+1 {
 		m.interval.ApplyProgress(command.progress)
+		if m.state.hasProtocol7Rules {
+			m.state.tickProgress = max(m.state.tickProgress, uint64(command.progress))
+		}
 	}
 	if m.state.getLeaseClock() != previousLeaseClock || m.state.hasPreconditions != m.hasPreconditions() ||
 		m.state.isClockStopping() != m.isClockStopping.Load() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/require"
 	"github.com/lorimer-scheduling/termraft/termrafttest"
 )
@@ -84,6 +85,24 @@ func TestTimerFiresWhileHostsRestartInTurn(t *testing.T) {
 		if hasTimer(c) {
 			t.Errorf("the timer has not fired after %d restarts, one a second, expected it after %v", restartCount, 2*tickInterval)
 		}
+	})
+}
+
+// See journal/bugs/timer-never-fires.md.
+func TestTimerFiresWhileAllHostsRestartFromSnapshots(t *testing.T) {
+	knownissue.ExpectFailure(t, "the timer has not fired", func(t *testing.T) {
+		const roundCount = 10
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithTimer(t, false)
+			for range roundCount {
+				time.Sleep(tickInterval / 3)
+				c.WaitForReplicas(1)
+				restartFromSnapshots(t, c)
+			}
+			if hasTimer(c) {
+				t.Errorf("the timer has not fired after %d restarts of all hosts, expected it after %v", roundCount, 2*tickInterval)
+			}
+		})
 	})
 }
 

@@ -9,12 +9,20 @@
 - **Cause:** A new or restored table, and a replayed tick, began the interval again. No host ran long enough to see a whole one.
 - **Fix:** `internal/tick`, for both. A leader whose state machine is younger than one interval records in the log how much of the interval has elapsed, at
   doubling delays from 250 ms. Replicas take the highest value that they apply or replay. It is a lower bound, so no timer fires early. An older leader
-  sees each interval whole, and records nothing. The record changes no replicated state: 0.5.0's `ApplyTick` ignores it, and the scheduler
+  sees each interval whole, and records nothing. The record changes no timer: 0.5.0's `ApplyTick` ignores it, and the scheduler
   sends it only after the finalization.
-- **Rejected:** The wall clock, which can jump and shorten a lease. The progress in the snapshot, which differs between replicas and so breaks the hash.
+- **Rejected:** The wall clock, which can jump and shorten a lease. A replica's own measurement in the snapshot, which differs between replicas and so breaks the hash.
 - **Cost:** After a start, up to three entries for each group with a tick of 1.25 s that the host leads at once, and 14 with a tick of an hour.
-  A snapshot, or a database that is not replayed, forgets the records that it covers. That replica learns the progress from the next record.
 - **Test:** `TestTimerFiresWhileHostsRestartInTurn`, `TestRestartsDoNotFireATimerEarly` and `TestWorkerExpiresWhileHostsRestartInTurn`.
+
+## Restarts from snapshots: fixed in the scheduler, open in `timer`
+
+- **Found by** a model that tested the fix above. With a snapshot on each host before each restart of all, the lease clock was still 0 after eight ticks' time.
+- **Cause:** The progress was only in the log, and a snapshot, or a database that is not replayed, covers its records. After a restart of all replicas, none knows it.
+- **Fix:** The highest recorded progress is a function of the log, so the scheduler keeps it in its state, and in the header of snapshot version 3.
+- **Open:** 0.5.0's `UnmarshalBinary` refuses any further byte, and a table knows nothing of the finalization. A replica of 0.5.0 also ignores the records, so
+  the hashes of the two releases would differ.
+- **Tests:** `TestWorkerExpiresWhileAllHostsRestartFromSnapshots`. `TestTimerFiresWhileAllHostsRestartFromSnapshots` is expected to fail, and passes without its snapshots.
 
 ## A replaced table: fixed
 
