@@ -12,5 +12,20 @@
 - **Cost:** A job that outruns its majority is slowed to that rate. A blocking call then waits for about one housekeeping interval. Asynchronous calls beyond
   that rate queue until they get `ErrOverloaded`, and the group's other jobs share that queue, as they do behind a slow leader. A leadership has 8 more bytes,
   and each dispatch makes one more comparison.
-- **What remains, by reading:** Each sample admits at least one call, so batches of over 0.4 ET of work each can still outrun the majority.
 - **Tests:** `TestJobDoesNotOutrunTheStateMachinesOfItsMajority` and `TestAsynchronousCallsOfAJobThatWaitsForItsMajorityKeepTheirOrder`.
+
+## What remains
+
+A second model tested the fix on real processes, and found two bugs. Both are open, with tests that are expected to fail.
+
+**Timers wait behind the job, which the fix has caused.** Beside 250 asynchronous fenced calls a second and followers that apply 185, leases of 2 s lasted up to 16.7 s,
+against 2.3 s before. After the followers' `Apply` had been blocked for 8 s, they lasted 5.5 s, and 539 fenced calls were refused. All fenced calls share one queue, which fills
+up to their deadline. Behind a slow leader that gave 7 s before the fix too. The test is `TestJobThatWaitsForItsMajorityDelaysNoOtherJob`.
+
+The fix stays, because the old bug was worse: the same load left the whole group without any commit for over 10 s after a crash, and that time had no bound. A late lease
+is safe, and unfenced calls still commit in 1 ms. A queue for each job would break the promised order of fenced calls and of `Barrier`. A shorter queue would refuse the ticks instead.
+Neither was built.
+
+**Large batches escape the limit.** Each sample clears `fencedCount`, so one batch of any size passes every 0.4 ET. With batches of 0.8 ET of work, no call succeeded for 18.6 s after a kill,
+against over 19.9 s before the fix. Batches of 0.35 ET do it beside a flood. Carrying the excess into later samples would bound that, but would hold the timers' ticks for longer, and was not built.
+The test is `TestJobWithLargeBatchesDoesNotOutrunItsMajority`.

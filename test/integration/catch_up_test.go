@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // applyDuration gives a group a capacity of 500 entries a second.
@@ -208,5 +209,48 @@ func TestAsynchronousCallsOfAJobThatWaitsForItsMajorityKeepTheirOrder(t *testing
 		}
 		c.delayApplies(0, 2, 3)
 		expectTrue(t, refusedCount >= callCount/4, "%d of %d calls were refused, expected at least a quarter", refusedCount, callCount)
+	})
+}
+
+// See journal/bugs/job-backlog-stalls-failover.md. The blocking calls stand for the ticks of a timer.
+func TestJobThatWaitsForItsMajorityDelaysNoOtherJob(t *testing.T) {
+	knownissue.ExpectFailure(t, "expected a commit within ET/2", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			const slowApplyDuration, callCount = 10 * time.Millisecond, 1500
+			c.setLeader(1)
+			c.delayApplies(slowApplyDuration, 2, 3)
+			term := c.getTerm(1)
+			for range callCount {
+				term.ProposeAsync(newPayload(0))
+				time.Sleep(slowApplyDuration / 2)
+			}
+			startedAt := time.Now()
+			_, err := term.Propose(t.Context(), newPayload(0))
+			latency := time.Since(startedAt)
+			c.delayApplies(0, 2, 3)
+			expectTrue(t, err == nil && latency <= electionTimeout/2, "the call has ended after %v with error %v, expected a commit within ET/2", latency, err)
+		})
+	})
+}
+
+// See journal/bugs/job-backlog-stalls-failover.md. Each batch is a second of work for the followers.
+func TestJobWithLargeBatchesDoesNotOutrunItsMajority(t *testing.T) {
+	knownissue.ExpectFailure(t, "entries behind, expected at most", func(t *testing.T) {
+		runCluster(t, options{}, func(t *testing.T, c *fixture) {
+			const slowApplyDuration, batchSize, maxBacklog = 10 * time.Millisecond, 100, 400
+			c.setLeader(1)
+			c.delayApplies(slowApplyDuration, 2, 3)
+			term, batch := c.getTerm(1), make([][]byte, batchSize)
+			for startedAt := time.Now(); time.Since(startedAt) < 10*time.Second; time.Sleep(electionTimeout / 4) {
+				for index := range batch {
+					batch[index] = newPayload(0)
+				}
+				_, err := term.ProposeBatch(t.Context(), batch)
+				requireNoError(t, err)
+			}
+			backlog := c.countApplied(1) - c.countApplied(2)
+			c.delayApplies(0, 2, 3)
+			expectTrue(t, backlog <= maxBacklog, "host 2 is %d entries behind, expected at most %d", backlog, maxBacklog)
+		})
 	})
 }
