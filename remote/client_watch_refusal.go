@@ -12,13 +12,14 @@ import (
 )
 
 // checkReplicasRemain returns an error if no replica of group accepts a connection, and a majority refuse it, which no outage explains.
-// The client's other addresses stand in for replicas that it does not know yet.
+// The client's other addresses stand in for replicas that it does not know yet. One of them that forbids the client suffices,
+// since that also keeps it from finding the replicas.
 func (c *Client) checkReplicasRemain(group termraft.GroupID) (refusal error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hosts := c.contacts
+	hosts, knowsReplicas := c.contacts, false
 	if route := c.routes[group]; route != nil && len(route.replicas) > 0 {
-		hosts = route.replicas
+		hosts, knowsReplicas = route.replicas, true
 	}
 	refusalCount := 0
 	for _, host := range hosts {
@@ -29,10 +30,15 @@ func (c *Client) checkReplicasRemain(group termraft.GroupID) (refusal error) {
 			refusalCount++
 		}
 	}
-	if refusalCount <= len(hosts)/2 {
-		return nil
+	if refusalCount > len(hosts)/2 {
+		return refusal
 	}
-	return refusal
+	for _, host := range hosts {
+		if !knowsReplicas && errors.Is(host.dialErr, access.ErrForbidden) {
+			return host.dialErr
+		}
+	}
+	return nil
 }
 
 // classifyRefusal returns the error of a watch if dialErr says that the host and the client do not accept each other, or else nil.

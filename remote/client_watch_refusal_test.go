@@ -113,3 +113,18 @@ func TestWatchEndsOnlyIfAMajorityRefusesItsConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestWatchOfARefusedClientEndsAlthoughMostSeedsAreUnreachable(t *testing.T) {
+	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{}, func(t *testing.T, c *watchCluster) {
+		c.options.Authorize = func(context.Context, net.Conn) error { return access.ErrForbidden }
+		for _, host := range testHostIDs {
+			c.restartServer(host)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		err := getWatchError(ctx, c.newClient(ClientConfig{}, 1, 2, 3, 4, 5, 6, 7), testGroup, allKeys)
+		if !errors.Is(err, access.ErrForbidden) || ctx.Err() != nil {
+			t.Errorf("the watch has ended with %v, expected ErrForbidden before its context's deadline", err)
+		}
+	})
+}

@@ -12,4 +12,7 @@ as final, which bypassed the count of refusals.
 
 **Cost.** A watch that a minority refuses waits for the other hosts.
 
-**Test.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`.
+**A regression of that fix,** found by a model that tested it: a new client that all replicas refused waited for ever if half of its seeds were down.
+It cannot look the replicas up, so it counted its seeds. For such a client one refusal ends the watch again, as in 0.5.0.
+
+**Tests.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`, `TestWatchOfARefusedClientEndsAlthoughMostSeedsAreUnreachable`.

@@ -17,3 +17,6 @@ removed. The invitation uses the flag of a catalog's answer, so earlier releases
 both admit it and pass `TestEmptyHostDoesNotJoinTheSoleVoterOfARetiredCluster`: the two running hosts have the same disks and
 messages, and only the disk of the stopped host differs. Joining would acknowledge writes in a retired cluster, so the host waits, and
 its status names the call.
+
+The simulator's operator does not make that call. So `TestSeedsWithLostTails -first-seed 637 -seeds 1` did not settle at 926a17de: after a rebuild of the catalog, an emptied host
+reached only its sole voter, and a third host that was declared lost stayed down. The emptied host's error named `members add`.
