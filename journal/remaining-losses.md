@@ -230,7 +230,7 @@ The hosts see the same hashes as when the minority is wrong. The minority keeps 
 
 A hash of the stored values, or a chained one of each entry's operations, compares bytes. (a) A new version of the program writes an equivalent encoding, or omits a redundant write.
 (b) It writes a wrong value. The library sees different bytes in both, and halting in (a) would stop correct replicas in a rolling upgrade. Only the program knows what its state means,
-so a type that embeds the store can implement `HashState`. No chained hash was built.
+so a type that embeds the store can implement `HashState`. No chained hash was built. `TestDivergedStoresHaveDifferentHashes` is expected to fail.
 
 ## Backups
 

@@ -5,5 +5,6 @@
   from the finalization on, when no rollback was left.
 - **Cause:** `requireLeaseClock` refuses those commands on purpose, because a late copy could revive a worker or a task. The changelog's
   steps name only the HTTP workers.
-- **Fix:** The changelog has that step, and quotes the error. Accepting the commands again would bring the late copies back.
-- **Test:** `TestPlainCommandIsAcceptedOrHasAnUpgradeStep` failed without it.
+- **Open:** The changelog has that step, and quotes the error, but the commands are still refused. Accepting them would bring the late copies back, which is a wrong answer instead
+  of a refusal. The server cannot add the lease clock itself, because a late copy would get the current one.
+- **Tests:** `TestPlainCommandIsAcceptedOrHasAnUpgradeStep` failed without the step. `TestPlainCommandIsAcceptedAfterTheFinalization` is expected to fail.

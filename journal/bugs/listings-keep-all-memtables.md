@@ -13,5 +13,5 @@
 - **Cost.** One copy of each listed value, and 64 KiB for each open listing.
 - **Snapshots.** A snapshot in transfer kept its memtables too, and now uses the same kind of snapshot. Encoding 40 MB of large values took 11.7 ms
   instead of 9.9, and 11 MB of small ones 10.3 instead of 9.2 (the best of 30).
-- **What remains.** A `View` keeps its memtables. The program decides how long it runs.
+- **What remains.** A `View` keeps its memtables. The program decides how long it runs. `TestOpenViewsKeepNoMemtable` is expected to fail.
 - **Tests.** `TestOpenSnapshotsKeepTheirStateButNoMemtable`, `TestOpenListingsKeepTheirStateButNoMemtable`, `TestSlowListingEndsOnlyIfItsTablesFillTheVolume`.

@@ -23,7 +23,7 @@ an earlier release has written get a marker and a flush at the first `Open`. Tha
 **Cost.** Two more keys in each batch, which a flush drops. A batch of one 128-byte value took 5.7 to 6.0 µs instead of 3.0 to 4.0, in
 three runs on a busy machine. `Open` reads Pebble's log twice.
 
-**What remains.** A gap from before the first `Open` of this release leaves no trace. If no batch follows the lost manifest record,
+**What remains.** A gap from before the first `Open` of this release leaves no trace, so `TestBatchesThatAnEarlierReleaseHasLostAreNoticed` is expected to fail. If no batch follows the lost manifest record,
 the database is a correct prefix, so the host restores it or waits, and the unlisted table is [quarantined](pebble-deletes-unlisted-tables.md).
 
 **Tests.** `TestDamagedFileLeavesAPrefixOfEachGroup`, `TestMissingManifestMarkerKeepsTheTables`,
