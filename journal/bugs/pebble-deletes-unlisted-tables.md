@@ -15,6 +15,7 @@
 - **Rejected on paper.** Keeping all unlisted tables would leave a directory after most kills, which interrupt a compaction. Ingesting them
   cannot work: a table's references to blob files were in the lost record. So the files are kept for an expert, and not served.
 - **Cost.** One rename and one sync of the directory for each sync of the manifest, one descriptor, and one more read of the manifest at each start.
+  The median flush of one value took 1.2 to 1.3 ms, against 1.1 to 1.3 without the directory's sync, in three alternating runs on a busy machine.
   A power loss that tears a record of release 0.5.0, directly before the upgrade, still leaves a quarantine.
 - **What remains.** A gap among batches from before the chain existed cannot be detected: those releases stored no
   marker, the applied index is that of the last batch, and the log of the missing ones is gone. Only a comparison of replicas shows it.
