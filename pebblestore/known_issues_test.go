@@ -1,7 +1,9 @@
 package pebblestore_test
 
 import (
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -77,10 +79,15 @@ func TestOverwrittenValuesAreFreedIfTheirCompactionDoesNotFit(t *testing.T) {
 			for round := range uint64(roundCount) {
 				require.NoError(t, applyIndexes(database.NewStore(1), 1+round*keyCount, keyCount), database.Flush())
 			}
-			require.NoError(t, database.Close(), volume.RemoveAll("database/reserve"))
+			require.NoError(t, database.Close())
+			var isFailing atomic.Bool
+			isFailing.Store(true) // the compaction starts during Open, whose own files must fit
+			database = openWithOverwrites(t, failTableWrites(volume, &isFailing), keyCount, func(*pebble.Options) {})
+			synctest.Wait()
+			require.NoError(t, volume.RemoveAll("database/reserve"))
 			volume.capacityBytes.Add(256<<10 - volume.measureFreeBytes())
-			database = openWithOverwrites(t, volume, keyCount, func(*pebble.Options) {})
-			time.Sleep(10 * time.Second)
+			isFailing.Store(false)
+			time.Sleep(3 * time.Second)
 			if byteCount := countTableBytes(database); byteCount > 2*keyCount*900 {
 				t.Errorf("the tables have %d bytes, expected at most twice the %d of the values", byteCount, keyCount*900)
 			}

@@ -6,3 +6,5 @@
   Likewise, a flush that does not fit keeps the host from compacting its log.
 - **Open.** No fix was tried. A compaction may borrow the reserve, which covers only those of up to its size.
 - **Test.** `TestOverwrittenValuesAreFreedIfTheirCompactionDoesNotFit` is expected to fail. It passes with 20 MiB of free space.
+- **Also seen.** The test's first version opened the database on the full volume. In one of several hundred runs `Open` ended with Pebble's panic
+  "element has outstanding references", in the cleanup after a failed open. By reading, the compaction had filled the volume before Pebble wrote its options file.
