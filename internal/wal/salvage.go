@@ -31,19 +31,34 @@ type salvage struct {
 	isRewritten map[wire.GroupID]bool
 	// indexAtMultiRecordGap is each group's last index at the latest gap that may hold several records.
 	indexAtMultiRecordGap map[wire.GroupID]uint64
+	// readsOldestFrame includes the oldest needed frame although its header is damaged. hasOmittedOldestFrame says that this was possible.
+	readsOldestFrame, hasOmittedOldestFrame bool
 }
 
 // errWideGap ends the second replay: within several unreadable frames, a group may have been deleted, created again and appended to.
 var errWideGap = errors.New("more than one consecutive frame is unreadable")
 
-// salvageSoleVoters follows the last call of resolveGroups for a damaged log.
-func (r *recovery) salvageSoleVoters() error {
-	s := &salvage{
+func newSalvage(readsOldestFrame bool) *salvage {
+	return &salvage{
 		index:      index{groups: map[wire.GroupID]*groupIndex{}, recovering: true},
 		endsAtGaps: map[wire.GroupID][]logEnd{}, isRewritten: map[wire.GroupID]bool{},
-		indexAtMultiRecordGap: map[wire.GroupID]uint64{},
+		indexAtMultiRecordGap: map[wire.GroupID]uint64{}, readsOldestFrame: readsOldestFrame,
 	}
-	if err := r.replayAcrossGaps(s); errors.Is(err, errWideGap) || errors.Is(err, ErrCorrupt) {
+}
+
+// salvageSoleVoters follows the last call of resolveGroups for a damaged log. An oldest frame without a header ends in a gap, which
+// can invalidate a log that does not need that frame. So it gets a replay of its own.
+func (r *recovery) salvageSoleVoters() error {
+	start, s := len(r.segments)-len(r.index.segments), newSalvage(false)
+	if err := r.takeLongerLogs(s, start); err != nil || !s.hasOmittedOldestFrame {
+		return err
+	}
+	return r.takeLongerLogs(newSalvage(true), start)
+}
+
+// takeLongerLogs replays r.segments from start into s, and replaces the log of each group for which that gives a longer, valid one.
+func (r *recovery) takeLongerLogs(s *salvage, start int) error {
+	if err := r.replayAcrossGaps(s, start); errors.Is(err, errWideGap) || errors.Is(err, ErrCorrupt) {
 		return nil
 	} else if err != nil {
 		return err
@@ -64,8 +79,7 @@ func (r *recovery) salvageSoleVoters() error {
 	return nil
 }
 
-func (r *recovery) replayAcrossGaps(s *salvage) (err error) {
-	start := len(r.segments) - len(r.index.segments)
+func (r *recovery) replayAcrossGaps(s *salvage, start int) (err error) {
 	previous, isFirst := frame{frameHeader: frameHeader{number: r.lastFrame.oldestFrame - 1}}, true
 	s.index.segments = slices.Clone(r.index.segments)
 	invalidFiles := slices.DeleteFunc(slices.Clone(r.files), func(file *segmentFile) bool { return file.filledBytes > 0 })
@@ -127,8 +141,10 @@ func (s *salvage) applyDamagedFrames(files []*segmentFile, previous *frame, next
 	var hasAllRecords bool
 	if hiddenCount > 0 && !isFirst {
 		bodies, hasAllRecords = findHeaderlessBodies(files, &previous.frameHeader, &next.frameHeader)
-	} else if hiddenCount == 1 {
+	} else if hiddenCount == 1 && s.readsOldestFrame {
 		bodies = next.readPredecessor()
+	} else if hiddenCount == 1 {
+		s.hasOmittedOldestFrame = true
 	}
 	switch {
 	case hasAllRecords:

@@ -242,6 +242,19 @@ func TestSoleVoterKeepsTheEntriesOfTheOldestFrameWithADamagedHeader(t *testing.T
 	f.requireCommandsFrom(f.log.index.groups[1].base.Index + 1)
 }
 
+func TestDamagedHeaderOfTheOldestFrameCostsARecreatedGroupNoEntry(t *testing.T) {
+	f := newSalvageFixture(t)
+	f.damageOldestHeader(false)
+	f.batch.DeleteGroup(1)
+	f.lastIndex = 0
+	f.writeMembership()
+	f.writeCommand()
+	f.writeCommand()
+	f.damageLastHeader()
+	f.writeCommand()
+	f.requireCommandsFrom(2)
+}
+
 // See journal/bugs/sole-voter-loses-entries-after-two-damaged-frames.md.
 func TestSoleVoterKeepsTheEntriesOfAnOldestSegmentWithoutAValidHeader(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected LossDamaged and", func(t *testing.T) {

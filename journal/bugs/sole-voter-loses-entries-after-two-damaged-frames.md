@@ -34,6 +34,10 @@ A model that tested that fix on real processes found five more cases. None costs
 | The last two headers, if only the first of those frames has a copy | The search needs the offset of the previous frame, which its copy lacks | It starts before the copies, and includes their originals | `TestSoleVoterKeepsALastFrameWithADamagedHeaderAfterARestoredFrame` |
 | The header of the oldest needed frame: 45 of 141 commands remained | No preceding checksum exists, so nothing was searched | The bytes before the next frame of its segment count as its body, and their end as a gap | `TestSoleVoterKeepsTheEntriesOfTheOldestFrameWithADamagedHeader` |
 
+That last fix caused a loss, found by a model that tested it. The gap at the oldest frame's end marked a group that was later created again as rewritten, so a second
+damaged header left it 8 of 50 commands, where all had been kept before. That frame now gets a further replay, and each group takes its longest valid log:
+`TestDamagedHeaderOfTheOldestFrameCostsARecreatedGroupNoEntry`. It costs one more read of the log, only after such damage.
+
 The search also made [a start take minutes](start-hangs-after-wide-damage.md).
 
 ## Open
