@@ -13,3 +13,6 @@
 - **What remains:** The limit needs about an ET to begin, so a leader that is five times as fast builds 5 s of backlog, which takes 10 s to drain. A majority whose
   `Apply` is blocked limits nothing, and fenced calls have [a limit of their own](job-backlog-stalls-failover.md).
 - **Tests:** `TestLeaderDoesNotOutrunTheStateMachinesOfItsMajority` and `TestSlowMinorityAndBlockedMajorityLimitNoCommands`.
+- **Open:** A second model showed both ways past the limit on real processes. With two step-downs a second for 24 s, at twice the followers' rate, a kill stopped the group for 12.7 and
+  15.6 s, because each leadership measures anew. A caller without pauses on a far faster leader caused 9.6 to 17.8 s. Keeping the rate across terms was not tried.
+  `TestBacklogOfTheMajorityIsBoundedFromTheStartOfEachTerm` is expected to fail.

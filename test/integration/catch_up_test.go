@@ -254,3 +254,35 @@ func TestJobWithLargeBatchesDoesNotOutrunItsMajority(t *testing.T) {
 		})
 	})
 }
+
+// See journal/bugs/majority-apply-lag.md. The followers apply 100 entries a second.
+func TestBacklogOfTheMajorityIsBoundedFromTheStartOfEachTerm(t *testing.T) {
+	const slowApplyDuration, maxBacklog = 10 * time.Millisecond, 400
+	for name, test := range map[string]struct {
+		callsPerSecond             float64
+		secondCount, stepDownCount int
+	}{"fast leader": {2000, 1, 0}, "short terms": {200, 20, 40}} {
+		t.Run(name, func(t *testing.T) {
+			knownissue.ExpectFailure(t, "entries behind, expected at most", func(t *testing.T) {
+				runCluster(t, options{}, func(t *testing.T, c *fixture) {
+					c.setLeader(1)
+					c.delayApplies(slowApplyDuration, 2, 3)
+					l := c.newLoad()
+					l.addPeriodicCalls(callStream{test.callsPerSecond, 0, termraft.PriorityNormal, 1, 1}, test.secondCount)
+					for range test.stepDownCount {
+						time.Sleep(electionTimeout / 2)
+						for _, host := range c.GetHostIDs() {
+							if replica := c.getReplica(host); replica.Status().Role == termraft.Leader {
+								l.goroutines.Go(func() { _ = replica.StepDown(t.Context()) }) // it may find no successor
+							}
+						}
+					}
+					l.stop()
+					backlog := c.countApplied(1) - c.countApplied(2)
+					c.delayApplies(0, 2, 3)
+					expectTrue(t, backlog <= maxBacklog, "host 2 is %d entries behind, expected at most %d", backlog, maxBacklog)
+				})
+			})
+		})
+	}
+}
