@@ -27,6 +27,8 @@ type clientWatch struct {
 	lacksEvents bool
 	// longestYield is the most time that the caller has spent on one event of a state.
 	longestYield time.Duration
+	// hasBegun says that a replica has accepted one of the watch's streams.
+	hasBegun bool
 }
 
 // WatchEvents is [termraft.Group.WatchEvents] on any replica of group. It continues on another one when that fails, is cut off or
@@ -35,6 +37,7 @@ type clientWatch struct {
 // It ends only with one error: that of ctx, [ErrClientClosed], [ErrGroupNotFound], access.ErrForbidden, termraft.ErrNotWatchable,
 // termraft.ErrTooLarge, [ErrApplication] for a state that cannot be listed, or a refusal. That needs every replica to be unreachable, and
 // a majority of them to answer as another cluster, as after a restore, or to fail the check of a certificate, which is access.ErrForbidden.
+// Until a replica has accepted the watch, one host that forbids the client suffices.
 // [ClientConfig].ObserveAttempt sees the failures that it waits through. The caller owns each Data.
 func (c *Client) WatchEvents(
 	ctx context.Context, group termraft.GroupID, keys termraft.KeySet, after termraft.Cursor,
@@ -45,12 +48,13 @@ func (c *Client) WatchEvents(
 			startedAt := time.Now()
 			stream, err := w.openStream(ctx)
 			if err == nil {
+				w.hasBegun = true
 				err = w.yieldEvents(ctx, stream, yield)
 			}
 			if err == nil {
 				return
 			}
-			contextErr, clusterErr := ctx.Err(), c.checkReplicasRemain(group)
+			contextErr, clusterErr := ctx.Err(), c.checkReplicasRemain(group, w.hasBegun)
 			if !errors.Is(err, contextErr) { // the error of an opening adds why it has been waiting
 				err = cmp.Or(contextErr, clusterErr, err)
 			}

@@ -12,14 +12,14 @@ import (
 )
 
 // checkReplicasRemain returns an error if no replica of group accepts a connection, and a majority refuse it, which no outage explains.
-// The client's other addresses stand in for replicas that it does not know yet. One of them that forbids the client suffices,
-// since that also keeps it from finding the replicas.
-func (c *Client) checkReplicasRemain(group termraft.GroupID) (refusal error) {
+// The client's other addresses stand in for replicas that it does not know yet. Until the watch has begun, one host that forbids the client
+// suffices, since that also keeps it from finding the replicas.
+func (c *Client) checkReplicasRemain(group termraft.GroupID, hasBegun bool) (refusal error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	hosts, knowsReplicas := c.contacts, false
+	hosts := c.contacts
 	if route := c.routes[group]; route != nil && len(route.replicas) > 0 {
-		hosts, knowsReplicas = route.replicas, true
+		hosts = route.replicas
 	}
 	refusalCount := 0
 	for _, host := range hosts {
@@ -34,7 +34,7 @@ func (c *Client) checkReplicasRemain(group termraft.GroupID) (refusal error) {
 		return refusal
 	}
 	for _, host := range hosts {
-		if !knowsReplicas && errors.Is(host.dialErr, access.ErrForbidden) {
+		if !hasBegun && errors.Is(host.dialErr, access.ErrForbidden) {
 			return host.dialErr
 		}
 	}

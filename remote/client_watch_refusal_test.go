@@ -114,17 +114,24 @@ func TestWatchEndsOnlyIfAMajorityRefusesItsConnection(t *testing.T) {
 	}
 }
 
-func TestWatchOfARefusedClientEndsAlthoughMostSeedsAreUnreachable(t *testing.T) {
+func TestWatchOfARefusedClientEndsAlthoughMostHostsAreUnreachable(t *testing.T) {
 	runWatchTest(t, termrafttest.Config[*watchcheck.Machine]{}, func(t *testing.T, c *watchCluster) {
 		c.options.Authorize = func(context.Context, net.Conn) error { return access.ErrForbidden }
 		for _, host := range testHostIDs {
 			c.restartServer(host)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		err := getWatchError(ctx, c.newClient(ClientConfig{}, 1, 2, 3, 4, 5, 6, 7), testGroup, allKeys)
-		if !errors.Is(err, access.ErrForbidden) || ctx.Err() != nil {
-			t.Errorf("the watch has ended with %v, expected ErrForbidden before its context's deadline", err)
+		hosts, addresses := []termraft.HostID{1, 2, 3, 4, 5, 6, 7}, map[termraft.HostID]string{}
+		for _, host := range hosts {
+			addresses[host] = getServerAddress(host)
+		}
+		for field, client := range map[string]*Client{
+			"Seeds": c.newClient(ClientConfig{}, hosts...), "Addresses": c.newClient(ClientConfig{Addresses: addresses}),
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			if err := getWatchError(ctx, client, testGroup, allKeys); !errors.Is(err, access.ErrForbidden) || ctx.Err() != nil {
+				t.Errorf("with %s, the watch has ended with %v, expected ErrForbidden before its context's deadline", field, err)
+			}
+			cancel()
 		}
 	})
 }

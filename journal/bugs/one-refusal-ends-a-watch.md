@@ -8,11 +8,11 @@ although the manual says that this needs a majority.
 **Cause.** An opening that reaches no host fails with the first replica's dial error. An older rule took any `access.ErrForbidden` of an opening
 as final, which bypassed the count of refusals.
 
-**Fix.** That rule is deleted. A refused request is still permanent, and refused connections are counted.
+**Fix.** That rule is deleted. A refused request is still permanent, and refused connections are counted. One suffices only until a replica has accepted the watch.
 
 **Cost.** A watch that a minority refuses waits for the other hosts.
 
-**A regression of that fix,** found by a model that tested it: a new client that all replicas refused waited for ever if half of its seeds were down.
-It cannot look the replicas up, so it counted its seeds. For such a client one refusal ends the watch again, as in 0.5.0.
+**A regression of the first fix,** which always needed a majority, found by a model that tested it: a new client that all replicas refused waited for ever if half of its seeds
+were down. It cannot look the replicas up, so it counted its seeds. A second fix exempted a client that knew no replicas, and missed one with `Addresses`, which all count as replicas.
 
-**Tests.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`, `TestWatchOfARefusedClientEndsAlthoughMostSeedsAreUnreachable`.
+**Tests.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`, `TestWatchOfARefusedClientEndsAlthoughMostHostsAreUnreachable`.
