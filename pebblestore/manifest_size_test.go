@@ -1,6 +1,8 @@
 package pebblestore_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -126,6 +128,30 @@ func TestTablesOfAnAcknowledgedManifestRecordAreKept(t *testing.T) {
 		expectStoredIndex(t, memory, 3)
 		expectLastTableKept(t, memory.CrashClone(pebblevfs.CrashCloneCfg{}))
 	})
+}
+
+// See journal/bugs/manifest-loses-the-sequence-number.md. A start writes a manifest of two records.
+func TestManifestWithOnlyItsFirstRecordQuarantinesTheDatabase(t *testing.T) {
+	snapshot := encodeSnapshotOfValues(t, 2, 10)
+	for _, isCutExactly := range []bool{false, true} {
+		memory := newMemoryFS()
+		runSession(t, memory, func(database *pebblestore.Database) { appendValues(t, database.NewStore(1), 5, 10) })
+		expectStoredIndex(t, memory, 5)
+		if path := findManifestPath(t, memory); isCutExactly {
+			const headerBytes, lengthOffset = 7, 4
+			content := readFile(t, memory, path)
+			writeFile(t, memory, path, content[:headerBytes+binary.LittleEndian.Uint16(content[lengthOffset:])])
+			removeDatabaseFiles(t, memory, "manifest-size-")
+		} else {
+			invertByte(t, memory, path, func(size int) int { return size - 1 })
+		}
+		runSession(t, memory, func(database *pebblestore.Database) {
+			require.NoError(t, database.NewStore(1).Restore(bytes.NewReader(snapshot)))
+			appendValues(t, database.NewStore(2), 50, 10) // these sequence numbers pass those of the earlier table
+		})
+		checkQuarantinedTables(t, memory, 1)
+		expectStoredIndex(t, memory, 2)
+	}
 }
 
 func TestSizesOfDeletedManifestsAreDeleted(t *testing.T) {

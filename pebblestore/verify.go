@@ -16,7 +16,7 @@ import (
 
 // isDamage reports whether err says that stored data is lost or wrong.
 func isDamage(err error) bool {
-	causes := []error{errMissingBatch, errDamagedBlobFile, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine}
+	causes := []error{errMissingBatch, errLostSequenceNumber, errDamagedBlobFile, pebble.ErrDBDoesNotExist, pebble.ErrDBNotPristine}
 	return err != nil && (pebble.IsCorruptionError(err) || vfs.IsDataLoss(err) ||
 		slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) ||
 		strings.Contains(err.Error(), "object size mismatch")) // Pebble has no error value for a truncated table
@@ -28,7 +28,32 @@ func openReadOnly(directory string, settings *pebble.Options) (*pebble.DB, error
 	settings.ReadOnly = true
 	settings.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	settings.Experimental.CompactionScheduler = nil // it serves one database
-	return pebble.Open(directory, settings)
+	source, err := pebble.Open(directory, settings)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkSequenceNumber(source); err != nil {
+		return nil, errors.Join(err, source.Close())
+	}
+	return source, nil
+}
+
+var errLostSequenceNumber = errors.New("the manifest has lost its last sequence number")
+
+// checkSequenceNumber fails if a table of source has keys that reads do not see yet, and that would override later writes.
+// The first record of a manifest lists the tables, but only the others have the last sequence number.
+func checkSequenceNumber(source *pebble.DB) error {
+	snapshot := source.NewSnapshot()
+	defer func() { _ = snapshot.Close() }() // it only leaves a list
+	nextNumber, version := source.Metrics().Snapshots.EarliestSeqNum, source.DebugCurrentVersion()
+	for level := range version.Levels {
+		for table := range version.Levels[level].All() {
+			if table.LargestSeqNum >= nextNumber {
+				return fmt.Errorf("%w: the next one is %d, but table %s has %d", errLostSequenceNumber, nextNumber, table.TableNum, table.LargestSeqNum)
+			}
+		}
+	}
+	return nil
 }
 
 // inventory is what verifyDatabase has found.
