@@ -146,6 +146,20 @@ func TestDatabaseOfACopyIsRefusedBesideACheckpointOfAnEarlierRelease(t *testing.
 	})
 }
 
+// Release 0.4.0 stores no tag, and no replica requires one before the finalization. See journal/bugs/forgotten-term-admits-a-copy.md.
+func TestUntaggedDatabaseOfACopyIsRefusedBeforeTheFinalization(t *testing.T) {
+	knownissue.ExpectFailure(t, "the replica serves [first drill]", func(t *testing.T) {
+		runDeployment(t, 1, placement{1: {1}}, func(original *directoryCluster) {
+			c := original.startUnfinalizedCluster(original.takeBackup(1, termraft.BackupOptions{}))
+			c.usesMemory = true
+			_, own, foreign := c.runDrillOnAnImage(0)
+			c.runTagged(own, "second")
+			foreign[0].storedTag = ""
+			c.expectRefusedDatabase(foreign[0], "no history tag")
+		})
+	})
+}
+
 // restoreDatabase returns a new database, into which the sole voter has restored a snapshot of database in a new term.
 func (c *directoryCluster) restoreDatabase(database *commandDatabase) []*commandDatabase {
 	c.Helper()

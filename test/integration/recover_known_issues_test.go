@@ -1,11 +1,14 @@
 package termraft_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
 	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
+	"github.com/lorimer-scheduling/termraft/internal/wal"
 )
 
 // See journal/bugs/recovery-fences-replacement-disks.md.
@@ -79,6 +82,56 @@ func TestFenceTakesNoVoteFromADiskThatMeetsOnlyLaterHosts(t *testing.T) {
 			expectEqual(c.T, "identity resets of the replaced disk", c.hosts[2].Stats().IdentityResets, 0)
 		})
 	})
+}
+
+// An earlier release ignores the generation that the peers echo to a new disk. See journal/bugs/old-watermark-takes-votes-of-new-disks.md.
+func TestFenceTakesNoVoteFromADiskThatAnEarlierReleaseCreated(t *testing.T) {
+	knownissue.ExpectFailure(t, "identity resets of the replaced disk", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 5)}, func(c *directoryCluster) {
+			c.stopAllHosts()
+			c.wipeHosts(2, 3, 4, 5)
+			c.expectRecovery(1, nil, listHosts(2, 5), 1, 0)
+			c.startHosts(c.hostIDs...)
+			c.waitForVoters(c.hostIDs...)
+			time.Sleep(4 * recoveryBound)
+			c.stopHosts(1)
+			c.wipeHosts(2)
+			c.startHosts(2)
+			c.waitForVoters(2)
+			time.Sleep(recoveryBound)
+			c.stopAllHosts()
+			c.clearGeneration(2, listHosts(3, 5))
+			c.startHosts(2, 3, 4, 5)
+			c.waitForVoters(2, 3, 4, 5)
+			if resetCount := c.hosts[2].Stats().IdentityResets; resetCount != 0 {
+				c.Fatalf("host 2 has %d resets before it has met host 1", resetCount)
+			}
+			c.startHosts(1)
+			time.Sleep(recoveryBound)
+			expectEqual(c.T, "identity resets of the replaced disk", c.hosts[2].Stats().IdentityResets, 0)
+		})
+	})
+}
+
+// clearGeneration sets the generation of the directory of host to zero, on that host and in the watermarks of peers. All are stopped.
+func (c *directoryCluster) clearGeneration(host hostID, peers []hostID) {
+	for _, id := range append([]hostID{host}, peers...) {
+		log, stored, err := wal.Open(wal.Options{FS: c.disks[id], Directory: c.getDataDir(id), Random: rand.New(rand.NewPCG(1, 1))})
+		c.checkError(err)
+		var batch wal.Batch
+		if id == host {
+			stored.State.Generation = 0
+			batch.PutHostState(stored.State)
+		}
+		for _, peer := range stored.Peers {
+			if hostID(peer.Host) == host {
+				peer.Watermark.Generation = 0
+				batch.PutPeerState(peer)
+			}
+		}
+		batch.SetSequence(stored.Sequence)
+		c.checkError(errors.Join(log.Write(&batch), log.Close()))
+	}
 }
 
 // See journal/bugs/retired-sole-voter.md.

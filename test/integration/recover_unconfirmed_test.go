@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorimer-scheduling/termraft"
+	"github.com/lorimer-scheduling/termraft/internal/testkit/knownissue"
 )
 
 // runMissedMove runs test after host 1 has missed that group 1 moved from hosts 1 to 3 to newVoters, and committed
@@ -221,24 +222,50 @@ func TestSurvivorThatMissedItsRemovalIsReadyAfterARecovery(t *testing.T) {
 // See journal/bugs/recovery-after-a-move-to-lost-hosts.md.
 func TestRecoveredGroupServesAfterAMoveToHostsThatAreLost(t *testing.T) {
 	runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4}}, func(c *directoryCluster) {
-		c.startGroup(5, 2, nil)
-		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 5))
-		time.Sleep(recoveryBound)
-		c.startGroup(3, 2, nil)
-		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 3))
-		time.Sleep(recoveryBound)
-		c.stopHosts(3)
-		c.startGroup(2, 2, nil)
-		c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 2))
-		time.Sleep(recoveryBound)
-		for _, host := range listHosts(3, 5) {
-			c.checkError(c.getGroup(2, 2).RemoveMember(c.newContext(), host))
-		}
-		time.Sleep(recoveryBound)
-		c.stopHosts(2, 4, 5)
+		c.moveGroupToLostHost()
 		c.startHosts(3)
 		c.recoverSurvivors([]hostID{1, 3}, 2, 4, 5)
 		c.startGroup(3, 2, nil)
 		c.waitForCommands(3, 2, "first")
 	})
+}
+
+func TestRecoveredGroupServesAfterAMoveToLostHostsBeforeTheFinalization(t *testing.T) {
+	knownissue.ExpectFailure(t, "different group with this id", func(t *testing.T) {
+		runDeployment(t, 5, placement{1: listHosts(1, 5), 2: {4}}, func(original *directoryCluster) {
+			c := original.startUnfinalizedCluster(original.takeBackup(1, termraft.BackupOptions{}))
+			c.moveGroupToLostHost()
+			c.stopHosts(1)
+			reports := c.inspectDisks(1, 3)
+			for _, host := range []hostID{1, 3} { // FinalizeUpgrade finalizes only the upgrade to 0.5.0
+				c.checkError(getError(termraft.RecoverDataDir(termraft.RecoveryOptions{
+					DataDir: c.getDataDir(host), FS: c.disks[host], LostHosts: []hostID{2, 4, 5}, Reports: reports,
+					TrustClock: true, FinalizeUpgrade: true,
+				})))
+			}
+			c.startHosts(1, 3)
+			c.startGroup(3, 2, nil)
+			time.Sleep(2 * recoveryBound)
+			c.expectCommands(3, 2, "first")
+		})
+	})
+}
+
+// moveGroupToLostHost moves group 2 to host 2 while its voter 3 is stopped, and then stops all hosts but host 1.
+func (c *directoryCluster) moveGroupToLostHost() {
+	c.startGroup(5, 2, nil)
+	c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 5))
+	time.Sleep(recoveryBound)
+	c.startGroup(3, 2, nil)
+	c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 3))
+	time.Sleep(recoveryBound)
+	c.stopHosts(3)
+	c.startGroup(2, 2, nil)
+	c.checkError(c.getGroup(4, 2).AddMember(c.newContext(), 2))
+	time.Sleep(recoveryBound)
+	for _, host := range listHosts(3, 5) {
+		c.checkError(c.getGroup(2, 2).RemoveMember(c.newContext(), host))
+	}
+	time.Sleep(recoveryBound)
+	c.stopHosts(2, 4, 5)
 }
