@@ -200,6 +200,8 @@ All of these need an `Apply` that is not deterministic, a `Snapshot` that omits 
 [The replicas refuse reads and commands.](bugs/disputed-replicas-keep-serving.md) So a dispute also adds no commands to the log that holds its evidence. That log stays until space is
 scarce, and a disputed replica declines every unconfirmed snapshot, so it needs no quarantine. A replica that restarts forgets the dispute, and serves again while its objector is down.
 
+Test, in `known_divergence_test.go`: `TestDisputedReplicaServesNoReadAfterARestartWithoutItsObjector`.
+
 ### A diverged leader's unconfirmed snapshot, without a dispute: impossible
 
 [The argument](confirmed-snapshots.md#why-the-log-stays-beside-an-unconfirmed-copy): once no host has the entries, a returning replica cannot tell a correct snapshot from a
@@ -220,17 +222,21 @@ Test, in `internal/sim`: `TestWrongStateDoesNotReplaceTheLastCorrectOneAfterItsL
 Each answer could wait until a majority has had the replica's hash at its index. That is a hash and a round trip for each call, and a group with one slow replica of two running ones
 would answer at that pace. It was not built.
 
-Test: `TestDivergedReplicaServesNoReadBeforeTheNextHashCheck`.
+Tests: `TestDivergedReplicaServesNoReadBeforeTheNextHashCheck`, and `TestWatcherOfADivergedReplicaIsResetOnACorrectOne` for a watcher that keeps such an answer.
 
 ### A wrong majority: impossible
 
 The hosts see the same hashes as when the minority is wrong. The minority keeps its state.
+
+Test, in `known_divergence_test.go`: `TestMajorityWithAWrongStateServesNoRead`.
 
 ### `pebblestore` has no hash: impossible
 
 A hash of the stored values, or a chained one of each entry's operations, compares bytes. (a) A new version of the program writes an equivalent encoding, or omits a redundant write.
 (b) It writes a wrong value. The library sees different bytes in both, and halting in (a) would stop correct replicas in a rolling upgrade. Only the program knows what its state means,
 so a type that embeds the store can implement `HashState`. No chained hash was built. `TestDivergedStoresHaveDifferentHashes` is expected to fail.
+
+Test, in `pebblestore`: `TestReplicaWithADivergedStoreHalts`.
 
 ## Backups
 

@@ -39,4 +39,4 @@ wrote, one from a peer or a backup, or one of a database that has applied no com
 `TestDatabaseThatAnEarlierReleaseRestoredInACopyIsRefusedAfterManyTerms`, `TestHostThatWasRestoredFromAPeerRefusesAnotherForgottenTag`.
 Against false refusals: `TestRestoredDatabaseIsResumedAfterManyTerms`, `TestDatabaseThatWasRestoredFromAPeerIsResumedAfterManyTerms`,
 `TestGapInTheTermStartsDoesNotContradictTheLastCommand`, `TestDatabasesFromAHostWhoseReplayASnapshotEndedAreResumed`.
-Expected to fail: `TestDatabaseOfACopyIsRefusedBesideACheckpointOfAnEarlierRelease`.
+Expected to fail: `TestDatabaseOfACopyIsRefusedBesideACheckpointOfAnEarlierRelease`, `TestUntaggedDatabaseOfACopyIsRefusedBeforeTheFinalization`.

@@ -21,5 +21,6 @@ that meets no host that knew its predecessor.
 
 **Test.** `TestFenceOfARecoveryTakesNoVoteFromALaterDisk`.
 
-**Open.** `TestFenceTakesNoVoteFromADiskThatMeetsOnlyLaterHosts` is expected to fail. The catalog could give a new directory the generation of its host's last fence,
+**Open.** `TestFenceTakesNoVoteFromADiskThatMeetsOnlyLaterHosts` is expected to fail, as is `TestFenceTakesNoVoteFromADiskThatAnEarlierReleaseCreated`,
+which resets the stored generations to stand for that release. The catalog could give a new directory the generation of its host's last fence,
 which needs a field in the host's record. A generation from the clock was rejected on paper: a survivor with a slow clock would store a fence that is already void.

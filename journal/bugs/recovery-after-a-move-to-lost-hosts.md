@@ -12,3 +12,4 @@ no other host has a later membership. The rule is part of the catalog's `Apply`,
 **Cost.** A field in the report.
 
 **Test.** `TestRecoveredGroupServesAfterAMoveToHostsThatAreLost`. The simulator's checker no longer excuses this halt.
+`TestRecoveredGroupServesAfterAMoveToLostHostsBeforeTheFinalization` is expected to fail.

@@ -21,3 +21,4 @@
 - **Rejected on paper:** Deleting the promoted replica once the catalog rejects it, which would be a new deletion of data that 0.5.0 kept. Marking it as removed, since its new lineage would still block `members add`.
 - **What remains:** A moved replica whose host stopped at once, and a replica that was removed before the upgrade to 0.5.0 was finalized, are promoted at any age. They halt if the group runs elsewhere.
 - **Tests:** `TestRecoveryKeepsAManuallyRemovedReplicaOfAHealthyGroup` and `TestManuallyRemovedReplicaOfALostGroupKeepsItsLogAfterARecovery`.
+  `TestRecoveryLeavesNoHaltedReplicaOfAGroupThatHasMovedTwice` is expected to fail.

@@ -179,3 +179,23 @@ func TestRecoveryPromotesAFormerMemberThatHasOnlyHeardOfItsRemoval(t *testing.T)
 		})
 	})
 }
+
+// See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
+func TestRecoveryLeavesNoHaltedReplicaOfAGroupThatHasMovedTwice(t *testing.T) {
+	knownissue.ExpectFailure(t, "different group with this id", func(t *testing.T) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: listHosts(6, 7)}))
+			c.waitWithin(2*recoveryBound, "host 5 knows of its removal", func() bool { return c.getGroup(5, 1).Status().Removed })
+			c.stopHosts(5)
+			for _, host := range listHosts(1, 3) {
+				c.checkError(c.getGroup(6, 1).AddMember(c.newContext(), host))
+			}
+			time.Sleep(2 * recoveryBound)
+			c.stopHosts(6, 7)
+			time.Sleep(recoveryBound)
+			c.recoverSurvivors([]hostID{5}, 6, 7)
+			time.Sleep(4 * recoveryBound)
+			c.checkError(c.hosts[5].WaitReady(c.newContext()))
+		})
+	})
+}
