@@ -236,8 +236,6 @@ A hash of the stored values, or a chained one of each entry's operations, compar
 (b) It writes a wrong value. The library sees different bytes in both, and halting in (a) would stop correct replicas in a rolling upgrade. Only the program knows what its state means,
 so a type that embeds the store can implement `HashState`. No chained hash was built. `TestDivergedStoresHaveDifferentHashes` is expected to fail.
 
-Test, in `pebblestore`: `TestReplicaWithADivergedStoreHalts`.
-
 ## Backups
 
 ### Groups that exchange items: open

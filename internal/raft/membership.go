@@ -89,8 +89,10 @@ func (r *Replica) computeMembership(change wire.MembershipChange) (next wire.Mem
 	}
 	if change.IsManual {
 		r.recordManualChange(&next, change)
-	} else if change.Kind == wire.ChangeAdd { // so that a later move off that host is not taken for its manual removal
-		next.RemovedHosts = slices.DeleteFunc(next.RemovedHosts, func(host wire.HostID) bool { return host == change.Host })
+	} else { // so that a move off a host is not taken for its manual removal
+		next.RemovedHosts = slices.DeleteFunc(next.RemovedHosts, func(host wire.HostID) bool {
+			return host == change.Host || host == change.Replaces
+		})
 	}
 	next.ManualLearners = slices.DeleteFunc(next.ManualLearners, func(host wire.HostID) bool { return findLearner(&next, host) < 0 })
 	isCurrent := change.BaseIndex == 0 || change.BaseIndex == r.membership.Position.Index

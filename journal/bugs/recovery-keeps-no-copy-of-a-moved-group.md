@@ -16,8 +16,10 @@
 - **Symptom:** `members remove` took host 1 out of a group, which then gained three voters. After the loss of the two voters that its log named, `recover` promoted that log, although
   the group was healthy. The replica halted, the runbook's `status --wait ready` failed, and the manual's advice would have replaced the group.
 - **Cause:** Only a moved replica is deleted within seconds. One that a membership call has removed stays until it is pruned, so its log can be of any age.
-- **Fix:** Such a log is kept and not promoted, as in 0.5.0. The membership's `RemovedHosts` shows it, and the report now has that field. A move that adds the host again takes it off that list.
+- **Fix:** Such a log is kept and not promoted, as in 0.5.0. The membership's `RemovedHosts` shows it, and the report now has that field. A move takes the hosts that it adds, replaces or removes off that list.
+  At first only an addition did, and a model lost the last copy again: a canceled `members replace`, or a leader of 0.5.0, leaves a voter on the list. `TestRecoveryPromotesAHostThatIsMovedAfterACanceledReplacement` covers that.
 - **Cost:** If that group is really lost, the removed replica needs `backup --allow-stale` and `restore-group`. If the group has become managed since the removal, the host deletes it, as 0.5.0 did.
+  `TestManuallyRemovedReplicaOfALostManagedGroupKeepsItsLogAfterARecovery` is expected to fail. A fix needs a stored list of the logs that a recovery has kept, and was not tried.
 - **Rejected on paper:** Deleting the promoted replica once the catalog rejects it, which would be a new deletion of data that 0.5.0 kept. Marking it as removed, since its new lineage would still block `members add`.
 - **What remains:** A moved replica whose host stopped at once, and a replica that was removed before the upgrade to 0.5.0 was finalized, are promoted at any age. They halt if the group runs elsewhere.
 - **Tests:** `TestRecoveryKeepsAManuallyRemovedReplicaOfAHealthyGroup` and `TestManuallyRemovedReplicaOfALostGroupKeepsItsLogAfterARecovery`.

@@ -3,6 +3,7 @@ package termraft_test
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -196,6 +197,28 @@ func TestRecoveryLeavesNoHaltedReplicaOfAGroupThatHasMovedTwice(t *testing.T) {
 			c.recoverSurvivors([]hostID{5}, 6, 7)
 			time.Sleep(4 * recoveryBound)
 			c.checkError(c.hosts[5].WaitReady(c.newContext()))
+		})
+	})
+}
+
+// See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
+func TestManuallyRemovedReplicaOfALostManagedGroupKeepsItsLogAfterARecovery(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 5 has deleted the last copy", func(t *testing.T) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			c.createGroup(1, 2, listHosts(1, 7)...) // keeps a majority of the catalog on hosts 1 to 4
+			time.Sleep(recoveryBound)
+			c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
+			time.Sleep(recoveryBound)
+			c.stopHosts(5)
+			time.Sleep(recoveryBound)
+			c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
+			c.stopHosts(6, 7)
+			time.Sleep(recoveryBound)
+			c.recoverSurvivors([]hostID{5}, 6, 7)
+			time.Sleep(4 * recoveryBound)
+			c.stopHosts(5)
+			hasLog := func(replica termraft.ReplicaReport) bool { return replica.Group == 1 && replica.Last.Index > 0 }
+			expectTrue(c.T, slices.ContainsFunc(c.inspectDisks(5)[0].Replicas, hasLog), "host 5 has deleted the last copy")
 		})
 	})
 }

@@ -205,6 +205,25 @@ func TestRecoveryPromotesAFormerMemberIfAllItsSuccessorsAreLost(t *testing.T) {
 	})
 }
 
+// The membership still lists host 5 among the manually removed hosts when the move begins.
+func TestRecoveryPromotesAHostThatIsMovedAfterACanceledReplacement(t *testing.T) {
+	runVariants(t, map[string][]hostID{"replacement": {4, 6, 7}, "removal": {6, 7}}, func(t *testing.T, voters []hostID) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			c.createGroup(1, 2, listHosts(1, 3)...)
+			time.Sleep(recoveryBound)
+			c.stopHosts(3)
+			c.checkError(c.getGroup(6, 1).ReplaceMember(c.newContext(), 5, 3))
+			c.checkError(c.getGroup(6, 1).RemoveMember(c.newContext(), 3))
+			c.startHosts(3)
+			time.Sleep(2 * recoveryBound)
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: voters}))
+			c.waitWithin(4*recoveryBound, "host 5 knows of its removal", func() bool { return c.getGroup(5, 1).Status().Removed })
+			c.stopHosts(4, 5, 6, 7)
+			c.expectRecovery(5, nil, voters, 1, 0)
+		})
+	})
+}
+
 // runRecoveryAfterManualRemoval calls changeGroup once host 5 is removed from group 1. It then recovers host 5 without hosts 6
 // and 7, which are the only voters that its log of group 1 names, and calls test.
 func runRecoveryAfterManualRemoval(t *testing.T, changeGroup, test func(c *directoryCluster)) {
