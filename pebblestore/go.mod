@@ -4,7 +4,7 @@ go 1.26.0
 
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
-	github.com/lorimer-scheduling/termraft v0.0.0-20270110182341-2d7da6e03833
+	github.com/lorimer-scheduling/termraft v0.0.0-20270110201214-3481e28b74a9
 )
 
 require (
