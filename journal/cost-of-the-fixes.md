@@ -41,3 +41,6 @@ A direct comparison of the builds before and after these fixes shows no cost bey
 | 450,000/s | 128, 26, 26, 40 | 16, 16, 38, 66 |
 | 3,000 groups at 300,000/s | 26, 22, 56, 42 | 40, 30, 37, 86 |
 | 3,000 groups at 600,000/s, async | 471, 56, 53, 369 | 50, 30, 75, 98 |
+
+[The manual](../docs/performance.md) has the figures of b475f566. In one of its three runs at the full rate, a host's descriptors exceeded the check's limit by three.
+The check counts the log's segment files, which grow in number under that load, but no run has confirmed that cause.

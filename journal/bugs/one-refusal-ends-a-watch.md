@@ -16,3 +16,5 @@ as final, which bypassed the count of refusals.
 were down. It cannot look the replicas up, so it counted its seeds. A second fix exempted a client that knew no replicas, and missed one with `Addresses`, which all count as replicas.
 
 **Tests.** `TestWatchEndsOnlyIfAMajorityRefusesItsConnection`, `TestWatchOfARefusedClientEndsAlthoughMostHostsAreUnreachable`.
+
+**What the last fix costs.** A new watch of a client with `Addresses` ends after 10 s if all replicas are down and a host without a replica forbids the client. 0.5.0 waited then.

@@ -20,3 +20,6 @@
 - **What remains.** A gap among batches from before the chain existed cannot be detected: those releases stored no
   marker, the applied index is that of the last batch, and the log of the missing ones is gone. Only a comparison of replicas shows it.
 - **Tests.** `TestTablesOfADamagedOrLostManifestRecordAreKept`, `TestTornManifestRecordLeavesNoQuarantine`, and the others in `manifest_size_test.go`.
+
+**A manifest of 0.5.0 has no stored size.** A model cut one exactly at a record's end, and the first start of 0.6.0 deleted the unlisted table without a quarantine. The sole voter then waited
+for a snapshot. That was seen once, and has no test. Not tried: keep the unlisted tables whenever the size is missing.

@@ -20,6 +20,9 @@
   At first only an addition did, and a model lost the last copy again: a canceled `members replace`, or a leader of 0.5.0, leaves a voter on the list. `TestRecoveryPromotesAHostThatIsMovedAfterACanceledReplacement` covers that.
 - **Cost:** If that group is really lost, the removed replica needs `backup --allow-stale` and `restore-group`. If the group has become managed since the removal, the host deletes it, as 0.5.0 did.
   `TestManuallyRemovedReplicaOfALostManagedGroupKeepsItsLogAfterARecovery` is expected to fail. A fix needs a stored list of the logs that a recovery has kept, and was not tried.
+  A later model found the same for a removal while a move off that host is pending: `TestReplicaThatIsRemovedDuringItsMoveKeepsItsLogAfterARecovery`.
+- **Why the fix stays:** It gives up these two copies, which the first fix had kept. Both are a former member's, in a group that has lost every voter, and 0.5.0 deletes them too.
+  Without it, the runbook of 0.5.0 no longer works beside an unpruned replica whose former peers are lost, and a group that has lost every voter continues from a log of any age.
 - **Rejected on paper:** Deleting the promoted replica once the catalog rejects it, which would be a new deletion of data that 0.5.0 kept. Marking it as removed, since its new lineage would still block `members add`.
 - **What remains:** A moved replica whose host stopped at once, and a replica that was removed before the upgrade to 0.5.0 was finalized, are promoted at any age. They halt if the group runs elsewhere.
 - **Tests:** `TestRecoveryKeepsAManuallyRemovedReplicaOfAHealthyGroup` and `TestManuallyRemovedReplicaOfALostGroupKeepsItsLogAfterARecovery`.

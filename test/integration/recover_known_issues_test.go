@@ -213,12 +213,42 @@ func TestManuallyRemovedReplicaOfALostManagedGroupKeepsItsLogAfterARecovery(t *t
 			time.Sleep(recoveryBound)
 			c.checkError(c.hosts[1].ManageGroup(c.newContext(), 1))
 			c.stopHosts(6, 7)
-			time.Sleep(recoveryBound)
-			c.recoverSurvivors([]hostID{5}, 6, 7)
-			time.Sleep(4 * recoveryBound)
-			c.stopHosts(5)
-			hasLog := func(replica termraft.ReplicaReport) bool { return replica.Group == 1 && replica.Last.Index > 0 }
-			expectTrue(c.T, slices.ContainsFunc(c.inspectDisks(5)[0].Replicas, hasLog), "host 5 has deleted the last copy")
+			c.expectLogAfterRecoveryOfHost5()
 		})
 	})
+}
+
+// See journal/bugs/recovery-keeps-no-copy-of-a-moved-group.md.
+func TestReplicaThatIsRemovedDuringItsMoveKeepsItsLogAfterARecovery(t *testing.T) {
+	knownissue.ExpectFailure(t, "host 5 has deleted the last copy", func(t *testing.T) {
+		runManagedDeployment(t, 7, func(c *directoryCluster) {
+			c.createGroup(1, 2, listHosts(1, 7)...)
+			time.Sleep(recoveryBound)
+			c.stopHosts(4) // the move's destination
+			c.checkError(c.hosts[1].SetGroupPlacement(c.newContext(), 1, termraft.Placement{Voters: []hostID{4, 6, 7}}))
+			time.Sleep(electionTimeout)
+			c.checkError(c.getGroup(6, 1).RemoveMember(c.Context(), 5))
+			time.Sleep(100 * time.Millisecond)
+			c.stopHosts(5)
+			time.Sleep(electionTimeout)
+			c.stopHosts(6, 7)
+			c.startHosts(4)
+			c.expectLogAfterRecoveryOfHost5()
+		})
+	})
+}
+
+// expectLogAfterRecoveryOfHost5 checks that host 5 keeps its log of group 1, whose voters on hosts 6 and 7 are lost.
+func (c *directoryCluster) expectLogAfterRecoveryOfHost5() {
+	hasLog := func() bool {
+		return slices.ContainsFunc(c.inspectDisks(5)[0].Replicas, func(r termraft.ReplicaReport) bool { return r.Group == 1 && r.Last.Index > 0 })
+	}
+	if !hasLog() {
+		c.Fatal("host 5 has no log before the recovery")
+	}
+	time.Sleep(recoveryBound)
+	c.recoverSurvivors([]hostID{5}, 6, 7)
+	time.Sleep(4 * recoveryBound)
+	c.stopHosts(5)
+	expectTrue(c.T, hasLog(), "host 5 has deleted the last copy")
 }
