@@ -44,3 +44,6 @@ A direct comparison of the builds before and after these fixes shows no cost bey
 
 [The manual](../docs/performance.md) has the figures of b475f566. In one of its three runs at the full rate, a host's descriptors exceeded the check's limit by three.
 The check counts the log's segment files, which grow in number under that load, but no run has confirmed that cause.
+
+**`Unknown` calls on lossy links may have become more frequent.** In three alternating runs of `lossy-and-flapping`, b475f566 had 745 to 1,158, and 0.5.0 had 226 to 445. Every request
+committed. [Earlier runs](where-the-time-goes.md) had 221 to 1,127 with 0.5.0, and took the difference for noise. It is not traced.
