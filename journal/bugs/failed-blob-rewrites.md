@@ -13,3 +13,6 @@
 - **Cost.** A second CRC of the blocks of a rewrite. The first rewrite that does not fit still fills the volume for a moment. Refusing it
   in advance would also refuse a file that is mostly garbage, since Pebble does not say how much of it is live.
 - **Tests.** `TestRewriteOfADamagedBlobFileEndsOnlyOneRun`, `TestFailedRewriteFreesItsFileAndSucceedsLater`.
+
+**The original case no longer reaches this bug.** Blob files are now smaller, so its rewrite fits, and its limit of 20 files fails even without the trigger.
+With a limit on their growth instead, 0.5.0 goes from 2 files to 143, and this release stays at 20. The test above is the evidence for a rewrite that fails.
